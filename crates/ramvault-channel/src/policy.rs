@@ -43,6 +43,16 @@ impl LocalNode {
         Self { boot_key, proof: Proof::Client { signature }, versions: VersionRange::SUPPORTED }
     }
 
+    /// Offers the protocol versions of another release.
+    pub fn with_versions(self, versions: VersionRange) -> Self {
+        Self { versions, ..self }
+    }
+
+    /// Returns the protocol versions that this node offers.
+    pub fn get_versions(&self) -> VersionRange {
+        self.versions
+    }
+
     /// Returns the key by which peers know this node.
     pub fn get_key(&self) -> NodeKey {
         self.boot_key.get_public_key()

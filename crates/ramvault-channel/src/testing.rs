@@ -3,9 +3,7 @@
 use ramvault_codec::Geometry;
 use ramvault_protocol::{Genesis, Identity, NodeKey, Release, Slot};
 
-use crate::{
-    BootKey, CredentialKey, Evidence, LocalNode, Measurement, PlatformKey, ReleaseKey, VersionRange,
-};
+use crate::{BootKey, CredentialKey, Evidence, LocalNode, Measurement, PlatformKey, ReleaseKey};
 
 /// The release of the founders that [`TestKeys::create_array`] returns.
 pub const FOUNDER_RELEASE: Release = 1;
@@ -67,8 +65,11 @@ impl TestKeys {
 }
 
 impl LocalNode {
-    /// Offers the protocol versions of another release.
-    pub fn with_versions(self, versions: VersionRange) -> Self {
-        Self { versions, ..self }
+    /// Returns the arguments of [`LocalNode::member`].
+    pub fn into_member_parts(self) -> (BootKey, Slot, Evidence) {
+        let crate::policy::Proof::Member { slot, evidence } = self.proof else {
+            panic!("the node is a client")
+        };
+        (self.boot_key, slot, evidence)
     }
 }

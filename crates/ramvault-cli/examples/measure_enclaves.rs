@@ -16,7 +16,7 @@ use ramvault_channel::testing::TestKeys;
 use ramvault_codec::Geometry;
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{Destination, Message, Segment, Slot, Transmit};
-use ramvault_transport::{Endpoint, EndpointEvent, EndpointSetup};
+use ramvault_transport::{EndpointEvent, EndpointId, EndpointSetup, Transport};
 
 const ARRAY_COUNT: usize = 65;
 const SLOT_COUNT: usize = 13;
@@ -25,28 +25,22 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 struct Client {
     poll: Poll,
     events: Events,
-    endpoints: Vec<Endpoint>,
+    transport: Transport,
+    endpoints: Vec<EndpointId>,
     origin: Instant,
 }
 
 impl Client {
     fn connect(keys: &TestKeys, arrays: &[Array]) -> Result<Self> {
         let (origin, poll) = (Instant::now(), Poll::new()?);
-        let (node, registry) =
-            (Arc::new(LocalNode::client(&keys.credential_key)), Arc::new(poll.registry().try_clone()?));
-        let endpoints = arrays.iter().enumerate().map(|(endpoint_index, array)| {
-            let (node, registry, addresses) = (node.clone(), registry.clone(), array.get_addresses());
-            Endpoint::new(EndpointSetup {
-                node,
-                genesis: &array.genesis,
-                addresses,
-                listener: None,
-                registry,
-                endpoint_index,
-            })
+        let node = Arc::new(LocalNode::client(&keys.credential_key));
+        let mut transport = Transport::for_client(Arc::new(poll.registry().try_clone()?), node);
+        let endpoints = arrays.iter().map(|array| {
+            let addresses = array.get_addresses();
+            transport.add_endpoint(EndpointSetup { genesis: &array.genesis, addresses, member: None })
         });
         let endpoints = endpoints.collect::<Result<_, _>>()?;
-        let mut client = Self { poll, events: Events::with_capacity(1024), endpoints, origin };
+        let mut client = Self { poll, events: Events::with_capacity(1024), transport, endpoints, origin };
         client.wait_for_events(arrays.len() * SLOT_COUNT, TIMEOUT, |event| {
             matches!(event, EndpointEvent::Connected(_))
         })?;
@@ -62,19 +56,15 @@ impl Client {
     ) -> Result<()> {
         let end = self.origin.elapsed() + duration;
         while count > 0 && self.origin.elapsed() < end {
-            let deadline = self.endpoints.iter().filter_map(Endpoint::poll_timeout).fold(end, Duration::min);
+            let deadline = self.transport.poll_timeout().unwrap_or(end).min(end);
             self.poll.poll(&mut self.events, Some(deadline.saturating_sub(self.origin.elapsed())))?;
-            for event in &self.events {
-                self.endpoints[Endpoint::get_endpoint_index(event.token())].handle_event(event);
+            self.events.iter().for_each(|event| self.transport.handle_event(event));
+            let now = self.origin.elapsed();
+            while let Some((_, event)) = self.transport.poll_event(now) {
+                count = count.saturating_sub(predicate(&event).into());
             }
-            for endpoint in &mut self.endpoints {
-                let now = self.origin.elapsed();
-                while let Some(event) = endpoint.poll_event(now) {
-                    count = count.saturating_sub(predicate(&event).into());
-                }
-                endpoint.handle_timeout(now);
-                endpoint.flush(now);
-            }
+            self.transport.handle_timeout(now);
+            self.transport.flush(now);
         }
         Ok(())
     }
@@ -109,10 +99,12 @@ fn measure_round_trips(keys: &TestKeys, array: Array) -> Result<()> {
     for _ in 0..3000 {
         let start = client.origin.elapsed();
         for slot in (0..SLOT_COUNT as u8).map(Slot) {
-            client.endpoints[0]
+            client
+                .transport
+                .get_endpoint_mut(client.endpoints[0])
                 .send(start, &Transmit { destination: Destination::Address(slot), message: message.clone() });
         }
-        client.endpoints[0].flush(start);
+        client.transport.flush(start);
         client
             .wait_for_events(SLOT_COUNT, TIMEOUT, |event| matches!(event, EndpointEvent::Message { .. }))?;
         times.push(client.origin.elapsed() - start);

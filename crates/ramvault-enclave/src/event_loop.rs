@@ -65,7 +65,7 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
         enclave.wakeup_count += u64::from(timeout != Some(Duration::ZERO));
         for event in &events {
             match &mut enclave.service {
-                Some(service) if event.token() != CONTROL_TOKEN => service.endpoint.handle_event(event),
+                Some(service) if event.token() != CONTROL_TOKEN => service.transport.handle_event(event),
                 _ => control_state = ControlState::Ready,
             }
         }

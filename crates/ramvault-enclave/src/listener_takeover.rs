@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ramvault_protocol::Timestamp;
-use ramvault_transport::{Address, Endpoint};
+use ramvault_transport::{Address, EndpointId, Transport};
 
 use crate::listener::bind_listener;
 
@@ -22,8 +22,8 @@ pub(crate) struct ListenerTakeover {
 }
 
 impl ListenerTakeover {
-    pub(crate) fn new(address: Address, endpoint: &mut Endpoint) -> Self {
-        endpoint.set_incumbent_address(Some(address.clone()));
+    pub(crate) fn new(address: Address, transport: &mut Transport, id: EndpointId) -> Self {
+        transport.get_endpoint_mut(id).set_incumbent_address(Some(address.clone()));
         Self {
             address,
             retry_time: None,
@@ -32,16 +32,24 @@ impl ListenerTakeover {
         }
     }
 
-    /// Returns true once `endpoint` listens at the slot's address.
-    pub(crate) fn try_listen(&mut self, now: Timestamp, is_candidate: bool, endpoint: &mut Endpoint) -> bool {
+    /// Returns true once `transport` listens at the slot's address.
+    pub(crate) fn try_listen(
+        &mut self,
+        now: Timestamp,
+        is_candidate: bool,
+        transport: &mut Transport,
+        id: EndpointId,
+    ) -> bool {
         let retry_time = if is_candidate { Some(self.candidate_retry_time) } else { self.retry_time };
         self.retry_time.take_if(|_| is_candidate);
         if retry_time.is_some_and(|retry_time| now < retry_time) {
             return false;
         }
-        let Err(error) = bind_listener(&self.address).and_then(|listener| endpoint.set_listener(listener))
+        let Err(error) = bind_listener(&self.address).and_then(|listener| transport.add_listener(listener))
         else {
-            endpoint.set_incumbent_address(None);
+            let previous_address = transport.iter_listen_addresses().next().cloned();
+            previous_address.map(|address| transport.remove_listener(&address));
+            transport.get_endpoint_mut(id).set_incumbent_address(None);
             tracing::info!(address = %self.address, "listening at the slot's address");
             return true;
         };

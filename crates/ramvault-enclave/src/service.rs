@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mio::Registry;
-use ramvault_channel::{BootKey, EvidenceVerifier, LocalNode, MinReleaseOrder, generate_random_bytes};
+use ramvault_channel::{BootKey, EvidenceVerifier, MinReleaseOrder, generate_random_bytes};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
     ArrayId, Destination, DomainId, Identity, Member, MemberSetup, MemoryPlan, Message, NodeKey, Peer,
     PrefillKind, PrefillStage, RecordFormat, RecoverOrder, Role, Segment, Slot, SlotSet, Timestamp, Transmit,
 };
-use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
+use ramvault_transport::{
+    Address, EndpointEvent, EndpointId, EndpointSetup, Listener, MemberEndpoint, Transport,
+};
 
 use crate::control::{Assignment, EnclaveStatus, MAX_POLLING_TIME, MemoryLock, RequestError};
 use crate::listener_takeover::ListenerTakeover;
@@ -83,7 +85,8 @@ impl PreparedMember {
 
 pub(crate) struct Service {
     member: Member,
-    pub(crate) endpoint: Endpoint,
+    pub(crate) transport: Transport,
+    endpoint: EndpointId,
     identity: Identity,
     pub(crate) array_id: ArrayId,
     pub(crate) slot: Slot,
@@ -134,17 +137,13 @@ impl Service {
         let (array_id, role) = (genesis.compute_id(), member.role());
         let table_bytes = plan.table_bytes;
         tracing::info!(%array_id, %slot, ?role, release = identity.release, table_bytes, %advertised_address, "assigned");
-        let mut endpoint = Endpoint::new(EndpointSetup {
-            node: Arc::new(LocalNode::member(
-                boot_key,
-                slot,
-                evidence.ok_or(std::io::ErrorKind::InvalidInput)?,
-            )),
+        let mut transport = Transport::for_enclave(registry, BootKey::generate().into());
+        transport.add_listener(listener)?;
+        let endpoint_member = MemberEndpoint { key: boot_key, slot, advertised_address, evidence };
+        let endpoint = transport.add_endpoint(EndpointSetup {
             genesis: &genesis,
             addresses,
-            listener: Some((listener, advertised_address)),
-            registry,
-            endpoint_index: 0,
+            member: Some(endpoint_member),
         })?;
         let memory_lock = lock_memory(plan.get_resting_bytes(), plan.spare_bytes);
         if memory_lock != MemoryLock::Locked {
@@ -153,7 +152,9 @@ impl Service {
         Ok(Self {
             logged_state: (role, member.record().segment),
             member,
-            listener_takeover: incumbent_address.map(|address| ListenerTakeover::new(address, &mut endpoint)),
+            listener_takeover: incumbent_address
+                .map(|address| ListenerTakeover::new(address, &mut transport, endpoint)),
+            transport,
             endpoint,
             identity,
             array_id,
@@ -178,7 +179,7 @@ impl Service {
 
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
         let takeover_time = self.listener_takeover.as_ref().and_then(|takeover| takeover.retry_time);
-        [self.get_member_deadline(), self.endpoint.poll_timeout(), self.trim_at, takeover_time]
+        [self.get_member_deadline(), self.transport.poll_timeout(), self.trim_at, takeover_time]
             .into_iter()
             .flatten()
             .min()
@@ -199,9 +200,9 @@ impl Service {
 
     /// Closes the sockets of a retired member, so that its successor can take the port, and then wipes it.
     pub(crate) fn shut_down(self) {
-        let Self { mut member, endpoint, array_id, slot, .. } = self;
+        let Self { mut member, transport, array_id, slot, .. } = self;
         tracing::info!(%array_id, %slot, "exiting: the member was replaced");
-        drop(endpoint);
+        drop(transport);
         member.wipe();
     }
 
@@ -209,28 +210,32 @@ impl Service {
     // Its frame must be below that of the caller, which wipes it.
     #[inline(never)]
     pub(crate) fn run_iteration(&mut self, now: Timestamp) {
-        while let Some(event) = self.endpoint.poll_event(now) {
+        while let Some((_, event)) = self.transport.poll_event(now) {
             self.handle_event(now, event);
         }
         if let Some(owner) = self.member.record().owner
-            && let Some(time) = self.endpoint.get_partial_frame_time(owner.key)
+            && let Some(time) = self.transport.get_endpoint(self.endpoint).get_partial_frame_time(owner.key)
         {
             self.member.record_partial_message(time);
         }
-        self.endpoint.handle_timeout(now);
+        self.transport.handle_timeout(now);
         self.flush_output(now);
         if self.get_member_deadline().is_some_and(|deadline| deadline <= now) {
-            self.member.set_sending_peers(self.endpoint.iter_sending_keys(now));
+            self.member.set_sending_peers(self.transport.get_endpoint(self.endpoint).iter_sending_keys(now));
             self.member.handle_timeout(now);
             self.flush_output(now);
         }
         if let Some(takeover) = &mut self.listener_takeover
-            && takeover.try_listen(now, self.member.role() == Role::Prefilling, &mut self.endpoint)
+            && takeover.try_listen(
+                now,
+                self.member.role() == Role::Prefilling,
+                &mut self.transport,
+                self.endpoint,
+            )
         {
             self.listener_takeover = None;
         }
-        let counters = self.endpoint.get_counters();
-        let traffic_bytes = counters.sent_bytes + counters.received_bytes;
+        let traffic_bytes = self.transport.get_traffic_bytes();
         self.scheduling.record_traffic(now, traffic_bytes);
         self.trim_heap_after_burst(now, traffic_bytes);
     }
@@ -250,7 +255,9 @@ impl Service {
         if let (&EndpointEvent::Connected(slot), Role::Voter) = (&event, self.member.role()) {
             // In an idle array, nothing else tells a member that it was replaced while it was cut off.
             let message = Message { segment: self.member.record().segment, body: Body::GetRecord };
-            self.endpoint.send(now, &Transmit { destination: Destination::Address(slot), message });
+            self.transport
+                .get_endpoint_mut(self.endpoint)
+                .send(now, &Transmit { destination: Destination::Address(slot), message });
         }
         match event {
             EndpointEvent::Message { from, message } => {
@@ -265,7 +272,9 @@ impl Service {
                 }
                 if matches!(message.body, Body::Join { .. } | Body::RefillCheck { .. }) {
                     let members = self.member.record().iter_members();
-                    let disconnected = members.filter(|(_, member)| !self.endpoint.has_session(member.key));
+                    let disconnected = members.filter(|(_, member)| {
+                        !self.transport.get_endpoint(self.endpoint).has_session(member.key)
+                    });
                     let slots = disconnected.map(|(slot, _)| slot).collect();
                     self.member.set_disconnected_slots(slots);
                 }
@@ -275,14 +284,20 @@ impl Service {
                 self.member.handle_message(now, from, message);
                 if is_ready_successor {
                     let is_unreachable = (self.member.record().owner).is_some_and(|owner| {
-                        self.endpoint.is_unreachable_for_client(now, owner.key, from.key())
+                        self.transport.get_endpoint_mut(self.endpoint).is_unreachable_for_client(
+                            now,
+                            owner.key,
+                            from.key(),
+                        )
                     });
                     self.member.set_successor_unreachable(from.key(), is_unreachable);
                 }
             }
             EndpointEvent::Connected(_) if now < self.timers_held_until => {
                 let slots = (0..self.member.record().slots.len()).map(|index| Slot(index as u8));
-                if slots.filter(|slot| self.endpoint.is_connected(*slot)).count() >= self.read_quorum {
+                if slots.filter(|slot| self.transport.get_endpoint(self.endpoint).is_connected(*slot)).count()
+                    >= self.read_quorum
+                {
                     self.timers_held_until = Timestamp::ZERO;
                 }
             }
@@ -301,24 +316,25 @@ impl Service {
         if self.logged_state != (role, record.segment) {
             self.logged_state = (role, record.segment);
             // Before the output, so that a retired release receives none of it.
-            self.endpoint.raise_min_release(now, record.min_release);
+            self.transport.get_endpoint_mut(self.endpoint).raise_min_release(now, record.min_release);
             if record.format >= RecordFormat::V6 {
-                self.endpoint.raise_min_member_version(now, 6);
+                self.transport.get_endpoint_mut(self.endpoint).raise_min_member_version(now, 6);
             }
             let (segment, epoch) = (record.segment.0, record.get_epoch());
             tracing::info!(array_id = %self.array_id, slot = %self.slot, ?role, segment, epoch, "role or segment changed");
         }
         while let Some(transmit) = self.member.poll_transmit() {
             if !(matches!(transmit.message.body, Body::Blank) && self.may_have_incumbent()) {
-                self.endpoint.send(now, &transmit);
+                self.transport.get_endpoint_mut(self.endpoint).send(now, &transmit);
             }
         }
-        self.endpoint.flush(now);
+        self.transport.flush(now);
     }
 
     pub(crate) fn set_address(&mut self, slot: Slot, address: Address) -> Result<(), RequestError> {
         let slot_count = self.member.record().slots.len();
-        self.endpoint
+        self.transport
+            .get_endpoint_mut(self.endpoint)
             .set_address(slot, address)
             .then_some(())
             .ok_or(RequestError::SlotOutOfRange { slot, slot_count })
@@ -383,11 +399,19 @@ impl Service {
     }
 
     fn is_owner_connected(&self) -> bool {
-        self.member.record().owner.is_some_and(|owner| self.endpoint.has_session(owner.key))
+        self.member
+            .record()
+            .owner
+            .is_some_and(|owner| self.transport.get_endpoint(self.endpoint).has_session(owner.key))
     }
 
     pub(crate) fn survey_peers(&mut self, now: Timestamp, slots: SlotSet) {
-        self.survey.send_probes(now, slots, self.member.record(), &mut self.endpoint);
+        self.survey.send_probes(
+            now,
+            slots,
+            self.member.record(),
+            &mut self.transport.get_endpoint_mut(self.endpoint),
+        );
     }
 
     fn may_have_incumbent(&self) -> bool {
@@ -407,20 +431,24 @@ impl Service {
             slot: self.slot,
             clock: now,
             member: self.member.get_status(),
-            transport: self.endpoint.get_status(),
+            transport: self.transport.get_endpoint(self.endpoint).get_status(),
             is_owner_connected: self.is_owner_connected(),
             has_owner_timed_out: (self.member.record().owner)
-                .is_some_and(|owner| self.endpoint.has_timed_out(owner.key)),
+                .is_some_and(|owner| self.transport.get_endpoint(self.endpoint).has_timed_out(owner.key)),
             table_bytes: self.table_bytes,
             memory_lock: self.memory_lock.clone(),
             wakeup_count,
-            peers: self.survey.get_view(now, self.member.record(), &self.endpoint),
+            peers: self.survey.get_view(
+                now,
+                self.member.record(),
+                &self.transport.get_endpoint(self.endpoint),
+            ),
             may_have_incumbent: self.may_have_incumbent(),
             supports_standbys: true,
             has_tag_check: true,
             is_port_blocked: self.listener_takeover.is_some(),
             can_test_successor: (self.member.record().owner)
-                .is_some_and(|owner| self.endpoint.has_session(owner.key)),
+                .is_some_and(|owner| self.transport.get_endpoint(self.endpoint).has_session(owner.key)),
             has_unreachable_successor: self.member.has_unreachable_successor(),
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{Message, Peer, Record, Slot, SlotSet, Timestamp, Transmit};
-use ramvault_transport::Endpoint;
+use ramvault_transport::{EndpointMut, EndpointRef};
 use serde::{Deserialize, Serialize};
 
 /// No proposal uses this id, so the member ignores the replies.
@@ -44,7 +44,7 @@ impl Survey {
         now: Timestamp,
         slots: SlotSet,
         record: &Record,
-        endpoint: &mut Endpoint,
+        endpoint: &mut EndpointMut<'_>,
     ) {
         self.answers.retain(|(_, answer)| !slots.contains(answer.slot));
         for destination in slots.iter().filter_map(|slot| record.get_destination(slot)) {
@@ -67,7 +67,7 @@ impl Survey {
         }
     }
 
-    pub(crate) fn get_view(&self, now: Timestamp, record: &Record, endpoint: &Endpoint) -> PeerView {
+    pub(crate) fn get_view(&self, now: Timestamp, record: &Record, endpoint: &EndpointRef<'_>) -> PeerView {
         let connected = record.iter_members().filter(|(_, identity)| endpoint.has_session(identity.key));
         let recent = self.answers.iter().filter(|(time, _)| now < *time + ANSWER_LIFETIME);
         PeerView {

@@ -6,7 +6,6 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use ramvault_relay::Relay;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{FORMAT_VERSION, FormatHeader, write_atomically};
@@ -33,13 +32,12 @@ pub struct HostConfig {
     pub domain: String,
     /// `HOSTNAME:PORT` of the control listener. Enclaves listen on the same IP address.
     pub address: String,
-    /// Behind NAT, the `HOSTNAME:PORT` at which other machines reach `address`. They reach the enclaves and
-    /// the relay at its IP address, on unchanged ports.
+    /// Behind NAT, the `HOSTNAME:PORT` at which other machines reach `address`. They reach the enclaves
+    /// at its IP address, on unchanged ports.
     pub advertised_address: Option<String>,
     /// The first and last port for enclaves. The kernel picks ports if this is absent.
     pub ports: Option<[u16; 2]>,
-    /// The port of the relay, through which signers reach this host's members over one connection. If this is
-    /// absent, the host takes a port as it does for an enclave.
+    /// Has no effect. Files of release 0.3.0 may set it.
     pub relay_port: Option<u16>,
     /// `HOSTNAME:PORT` of the Prometheus endpoint, which is off if this is absent.
     pub metrics_address: Option<String>,
@@ -128,14 +126,6 @@ impl HostConfig {
         Ok(Some(address.to_socket_addrs().with_context(context)?.next().with_context(context)?.ip()))
     }
 
-    /// `ip` is the address of this host's members.
-    pub(crate) fn create_relay(&self, ip: IpAddr, port: u16) -> Relay {
-        Relay {
-            address: SocketAddr::new(ip, port),
-            member_ports: self.get_port_range().unwrap_or(1..=u16::MAX),
-        }
-    }
-
     /// Returns every address at which this host may be reachable.
     pub fn resolve_public_addresses(&self) -> Result<Vec<SocketAddr>> {
         resolve_addresses(self.get_public_address())
@@ -167,14 +157,6 @@ impl HostConfig {
         }
         if let Some([first, last]) = self.ports {
             ensure!(0 < first && first <= last, "ports is [{first}, {last}]; expected 0 < first <= last");
-        }
-        if let Some(port) = self.relay_port {
-            let ports =
-                self.get_port_range().context("relay_port needs ports, so that no enclave takes it")?;
-            ensure!(
-                port != 0 && !ports.contains(&port),
-                "relay_port is {port}; expected a port above 0 and outside ports"
-            );
         }
         Ok(())
     }
@@ -243,8 +225,6 @@ ports = [7401, 7600]
             (SAMPLE.replace(":7400", ""), "expected HOSTNAME:PORT"),
             (SAMPLE.replace("127.0.0.1", "0.0.0.0"), "wildcard"),
             (SAMPLE.replace("7600", "7000"), "ports is [7401, 7000]"),
-            (format!("{SAMPLE}relay_port = 7500"), "relay_port is 7500"),
-            (SAMPLE.replace("ports = [7401, 7600]", "relay_port = 7399"), "relay_port needs ports"),
             (
                 format!("{SAMPLE}advertised_address = \"203.0.113.5\""),
                 "advertised_address is \"203.0.113.5\"",

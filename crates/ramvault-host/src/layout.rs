@@ -154,14 +154,12 @@ impl Layout {
         self.iter_host_addresses(host_name).next().map(|address| address.ip())
     }
 
-    /// Lists no relay, because the hosts choose their ports.
     pub(crate) fn get_addresses(&self) -> Addresses {
         let select_arrays =
             |role| self.arrays.iter().filter(move |array| array.role == role).map(ArrayLayout::get_addresses);
         Addresses {
             cache: select_arrays(ArrayRole::Cache).next().unwrap_or_default(),
             homes: select_arrays(ArrayRole::Home).collect(),
-            relays: Vec::new(),
         }
     }
 

@@ -63,7 +63,7 @@ pub struct HostStatus {
     /// Its free standbys on whose ports another process listens.
     #[serde(default)]
     pub blocked_standbys: Vec<SocketAddr>,
-    /// Where its relay listens, if it has one.
+    /// Where the relay of a daemon of release 0.3.0 listens.
     pub relay_port: Option<u16>,
     pub available_memory_bytes: u64,
     /// The available memory plus what the host's slots hold.

@@ -50,9 +50,6 @@ const CONTENT_HINTS: u8 = 2;
 // Since protocol version 5: from a member to a client, and the answer.
 const CONTENT_DIAL_REQUEST: u8 = 3;
 const CONTENT_DIAL_SUCCESS: u8 = 4;
-/// From a client whose session runs through a relay.
-const CONTENT_RELAYED: u8 = 5;
-const RELAYED_VERSION: u16 = 5;
 
 /// The state that all connections of an endpoint share.
 pub(crate) struct Context {
@@ -70,7 +67,6 @@ pub(crate) struct Context {
 pub(crate) struct Effects {
     pub(crate) is_newly_established: bool,
     pub(crate) is_probed: bool,
-    pub(crate) is_relayed: bool,
     pub(crate) hints: Vec<AddressHint>,
     /// The member that asks, and the enclave to dial.
     pub(crate) dial_request: Option<(NodeKey, AddressHint)>,
@@ -225,12 +221,6 @@ impl Connection {
     pub(crate) fn queue_dial_success(&mut self, key: NodeKey) {
         let payload = [&[CONTENT_DIAL_SUCCESS], &key.0[..]].concat();
         self.sender.queue_sealed(|_| Some(&payload));
-    }
-
-    pub(crate) fn queue_relay_notice(&mut self) {
-        if self.get_remote().is_some_and(|remote| remote.version >= RELAYED_VERSION) {
-            self.sender.queue_sealed(|_| Some(&[CONTENT_RELAYED]));
-        }
     }
 
     pub(crate) fn get_deadline(&self) -> Timestamp {
@@ -425,7 +415,6 @@ impl Connection {
                 Err(_) => counters.malformed_count += 1,
             },
             [CONTENT_PROBE, ..] => effects.is_probed = true,
-            [CONTENT_RELAYED] => effects.is_relayed = true,
             [CONTENT_HINTS, bytes @ ..] => match postcard::from_bytes(bytes) {
                 Ok(hints) if remote.slot.is_some() => effects.hints = hints,
                 Ok(_) => {}

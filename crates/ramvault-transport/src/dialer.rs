@@ -13,8 +13,6 @@ const MIN_BACKOFF: Duration = Duration::from_millis(4);
 const REFUSED_ATTEMPT_COUNT: u32 = 7;
 /// A slot has up to 7 addresses, each with an enclave and its successor.
 const MAX_HINTS: usize = 16;
-/// After this many streams to one address have closed without a session, its next dial uses a socket.
-const MAX_FAILED_STREAMS: usize = 2;
 
 /// The longest delay between dials. It can be long because a restarted member dials its peers, and
 /// they tell the clients.
@@ -58,10 +56,6 @@ pub(crate) struct SlotDialer {
     pub(crate) needs_hints: bool,
     pub(crate) next_hint_request: Timestamp,
     pub(crate) hint_request_count: usize,
-    /// Whether the last dial test used a socket even if the address has a relay.
-    pub(crate) is_dial_test_direct: bool,
-    /// The address of each stream that closed without a session, newest first.
-    failed_stream_addresses: Vec<Address>,
     /// Newest first.
     hints: Vec<(NodeKey, Address)>,
     attempt_count: u32,
@@ -105,20 +99,6 @@ impl SlotDialer {
         self.attempt_count = self.attempt_count.max(REFUSED_ATTEMPT_COUNT);
     }
 
-    /// A relay can answer its markers and still open no stream, as at its descriptor limit.
-    pub(crate) fn must_bypass_relay(&self, address: &Address) -> bool {
-        self.failed_stream_addresses.iter().filter(|other| *other == address).count() >= MAX_FAILED_STREAMS
-    }
-
-    pub(crate) fn record_failed_stream(&mut self, address: &Address) {
-        self.failed_stream_addresses.insert(0, address.clone());
-        self.failed_stream_addresses.truncate(MAX_HINTS * MAX_FAILED_STREAMS);
-    }
-
-    pub(crate) fn clear_failed_streams(&mut self, address: &Address) {
-        self.failed_stream_addresses.retain(|other| other != address);
-    }
-
     pub(crate) fn reset_backoff(&mut self) {
         self.attempt_count = 0;
     }
@@ -142,29 +122,6 @@ impl SlotDialer {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn bypasses_the_relay_of_each_of_three_candidate_addresses() {
-        let addresses = [1, 2, 3].map(|port| format!("127.0.0.1:{port}").parse::<Address>().unwrap());
-        let mut dialer = SlotDialer {
-            configured_address: Some(addresses[0].clone()),
-            expected_key: Some(NodeKey([1; 32])),
-            ..SlotDialer::default()
-        };
-        dialer.record_hint(NodeKey([1; 32]), &addresses[1]);
-        dialer.record_hint(NodeKey([2; 32]), &addresses[2]);
-        let mut direct_addresses = Vec::new();
-        for _ in 0..addresses.len() * (MAX_FAILED_STREAMS + 1) {
-            let address = dialer.start_attempt(Timestamp::ZERO).unwrap();
-            if dialer.must_bypass_relay(&address) {
-                dialer.clear_failed_streams(&address);
-                direct_addresses.push(address);
-            } else {
-                dialer.record_failed_stream(&address);
-            }
-        }
-        assert!(addresses.iter().all(|address| direct_addresses.contains(address)), "{direct_addresses:?}");
-    }
 
     #[test]
     fn keeps_only_the_newest_hints() {

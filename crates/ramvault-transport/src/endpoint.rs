@@ -4,47 +4,39 @@ mod io;
 mod offload;
 mod reachability;
 mod routing;
-mod streams;
 
 use std::collections::VecDeque;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use mio::event::Event;
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
+use mio::{Registry, Token};
 use ramvault_channel::{ArrayPolicy, LocalNode, Refusal};
 use ramvault_protocol::{Genesis, Message, NodeKey, Peer, Release, Slot, Timestamp, Transmit};
 
 use self::io::Link;
 pub use self::offload::SendJob;
 use self::routing::Route;
-use self::streams::{SIGNAL_INDEX, Streams};
 use crate::connection::Context;
 use crate::dialer::{BackoffLimits, SlotDialer};
-use crate::{Address, Listener, SlotStatus, TransportCounters, TransportStatus};
+use crate::{Address, SlotStatus, TransportCounters, TransportStatus};
 
 /// A token is the endpoint's index, followed by this many bits for the connection's.
 const CONNECTION_TOKEN_BITS: u32 = 16;
-const LISTENER_INDEX: usize = (1 << CONNECTION_TOKEN_BITS) - 1;
+const CONNECTION_INDEX_MASK: usize = (1 << CONNECTION_TOKEN_BITS) - 1;
 /// The most that one read takes, which bounds how long one connection delays the others.
 const SCRATCH_BYTES: usize = 128 * 1024;
 
-/// The inputs of [`Endpoint::new`].
-pub struct EndpointSetup<'a> {
-    pub node: Arc<LocalNode>,
-    pub genesis: &'a Genesis,
-    /// Untrusted hints, by slot. Missing ones are learned from the members that answer.
-    pub addresses: Vec<Option<Address>>,
-    /// A member's listener, and the address at which others reach it. `None` for a client.
-    pub listener: Option<(Listener, Address)>,
-    /// The registry of the `Poll` that serves this endpoint, from `Registry::try_clone`.
-    pub registry: Arc<Registry>,
-    /// Distinguishes the endpoints of one `Poll`. See [`Endpoint::get_endpoint_index`].
-    pub endpoint_index: usize,
+pub(crate) struct ArraySetup<'a> {
+    pub(crate) node: Arc<LocalNode>,
+    pub(crate) genesis: &'a Genesis,
+    pub(crate) addresses: Vec<Option<Address>>,
+    /// `None` for a client.
+    pub(crate) advertised_address: Option<Address>,
+    pub(crate) registry: Arc<Registry>,
+    pub(crate) endpoint_index: usize,
 }
 
-/// An output of [`Endpoint::poll_event`].
+/// An output of [`Transport::poll_event`](crate::Transport::poll_event).
 #[derive(Debug)]
 pub enum EndpointEvent {
     /// An authenticated message.
@@ -58,31 +50,19 @@ pub enum EndpointEvent {
 }
 
 /// Dials every other slot of an array, accepts connections if it is a member, and carries messages
-/// without any delivery guarantee. Each iteration of the caller's loop does this:
-///
-/// 1. Poll until [`poll_timeout`](Self::poll_timeout), and pass each event to
-///    [`handle_event`](Self::handle_event).
-/// 2. Call [`poll_event`](Self::poll_event) until it returns `None`.
-/// 3. Call [`handle_timeout`](Self::handle_timeout).
-/// 4. [`send`](Self::send) the state machine's output, then [`flush`](Self::flush).
-///
-/// An iteration reads a bounded amount. If input remains, `poll_timeout` is in the past.
+/// without any delivery guarantee.
 pub struct Endpoint {
     context: Context,
     registry: Arc<Registry>,
     endpoint_index: usize,
-    listener: Option<Listener>,
     /// See `set_incumbent_address`.
     incumbent_address: Option<Address>,
-    /// When to call `accept`, if connections may be waiting.
-    accept_at: Option<Timestamp>,
     links: Vec<Option<Link>>,
     /// The established sessions, oldest first.
     routes: Vec<Route>,
     /// The clients whose last session ended in silence, oldest first.
     timed_out_clients: VecDeque<NodeKey>,
     dialers: Vec<SlotDialer>,
-    streams: Option<Streams>,
     backoff_limits: BackoffLimits,
     /// Readable links between a client and a member.
     foreground_reads: VecDeque<usize>,
@@ -100,15 +80,19 @@ pub struct Endpoint {
 
 impl Endpoint {
     /// Creates an endpoint, which starts to dial in its first `handle_timeout`.
-    pub fn new(setup: EndpointSetup<'_>) -> std::io::Result<Self> {
+    pub(crate) fn new(setup: ArraySetup<'_>) -> Self {
         let mut dialers: Vec<_> =
             (0..setup.genesis.geometry.slot_count()).map(|_| SlotDialer::default()).collect();
         for (dialer, address) in dialers.iter_mut().zip(setup.addresses) {
             dialer.configured_address = address;
         }
-        let (listener, advertised_address) = setup.listener.unzip();
-        let mut endpoint = Self {
-            backoff_limits: if listener.is_some() { BackoffLimits::MEMBER } else { BackoffLimits::CLIENT },
+        let advertised_address = setup.advertised_address;
+        Self {
+            backoff_limits: if advertised_address.is_some() {
+                BackoffLimits::MEMBER
+            } else {
+                BackoffLimits::CLIENT
+            },
             context: Context {
                 node: setup.node,
                 policy: ArrayPolicy::new(setup.genesis),
@@ -119,14 +103,11 @@ impl Endpoint {
             },
             registry: setup.registry,
             endpoint_index: setup.endpoint_index,
-            listener: None,
             incumbent_address: None,
-            accept_at: None,
             links: Vec::new(),
             routes: Vec::new(),
             timed_out_clients: VecDeque::new(),
             dialers,
-            streams: None,
             foreground_reads: VecDeque::new(),
             background_reads: VecDeque::new(),
             iteration_reads: None,
@@ -135,19 +116,12 @@ impl Endpoint {
             scratch: vec![0; SCRATCH_BYTES].into(),
             deadline: Timestamp::ZERO,
             last_inbound_refusal: None,
-        };
-        if let Some(listener) = listener {
-            endpoint.set_listener(listener)?;
         }
-        Ok(endpoint)
     }
 
-    /// Makes a member accept connections from `listener` instead of its previous one. Its sessions stay.
-    pub fn set_listener(&mut self, listener: Listener) -> std::io::Result<()> {
-        let token = self.get_token(LISTENER_INDEX);
-        self.registry.register(&mut SourceFd(&listener.as_raw_fd()), token, Interest::READABLE)?;
-        self.listener = Some(listener);
-        Ok(())
+    /// Sets the address at which others reach this member. Established sessions keep the previous one.
+    pub fn set_advertised_address(&mut self, address: Address) {
+        self.context.advertised_address = address.into();
     }
 
     /// Sets where to dial the other enclave of this member's own slot, if not at the address that it advertises.
@@ -157,7 +131,7 @@ impl Endpoint {
 
     /// Returns the `endpoint_index` of the endpoint that registered `token`. Tokens near `usize::MAX`
     /// are free for the caller's own sources.
-    pub fn get_endpoint_index(token: Token) -> usize {
+    pub(crate) fn get_endpoint_index(token: Token) -> usize {
         token.0 >> CONNECTION_TOKEN_BITS
     }
 
@@ -166,16 +140,12 @@ impl Endpoint {
     }
 
     /// Records a readiness event of one of this endpoint's sockets. It does no I/O.
-    pub fn handle_event(&mut self, event: &Event) {
-        match event.token().0 & LISTENER_INDEX {
-            LISTENER_INDEX => (self.accept_at, self.deadline) = (Some(Timestamp::ZERO), Timestamp::ZERO),
-            SIGNAL_INDEX => self.handle_stream_signal(),
-            index => self.record_readiness(index, event),
-        }
+    pub(crate) fn handle_event(&mut self, event: &Event) {
+        self.record_readiness(event.token().0 & CONNECTION_INDEX_MASK, event);
     }
 
     /// Returns the next event of this iteration, reading from sockets as needed.
-    pub fn poll_event(&mut self, now: Timestamp) -> Option<EndpointEvent> {
+    pub(crate) fn poll_event(&mut self, now: Timestamp) -> Option<EndpointEvent> {
         loop {
             if let Some(event) = self.context.events.pop_front() {
                 return Some(event);
@@ -186,7 +156,7 @@ impl Endpoint {
     }
 
     /// Returns when the next iteration is due.
-    pub fn poll_timeout(&self) -> Option<Timestamp> {
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
         let is_idle = self.context.events.is_empty()
             && self.foreground_reads.is_empty()
             && self.background_reads.is_empty()
@@ -199,21 +169,16 @@ impl Endpoint {
     }
 
     /// Accepts, dials, retransmits handshakes and probes silent links. It returns at once if nothing is due.
-    pub fn handle_timeout(&mut self, now: Timestamp) {
+    pub(crate) fn handle_timeout(&mut self, now: Timestamp) {
         if now < self.deadline {
             return;
         }
-        if self.accept_at.is_some_and(|accept_at| accept_at <= now) {
-            self.accept_links(now);
-        }
         self.handle_link_timeouts(now);
-        self.redial_outdated_links(now);
         self.dial_due_slots(now);
         self.request_missing_hints(now);
         let link_deadlines = self.links.iter().flatten().map(|link| link.connection.get_deadline());
         let dial_times = (0..self.dialers.len()).filter_map(|slot| self.get_dial_time(Slot(slot as u8)));
-        self.deadline =
-            link_deadlines.chain(dial_times).chain(self.accept_at).min().unwrap_or(Timestamp::MAX);
+        self.deadline = link_deadlines.chain(dial_times).min().unwrap_or(Timestamp::MAX);
     }
 
     /// Encrypts a message into its link's queue. Returns false if it was dropped, because the
@@ -235,7 +200,7 @@ impl Endpoint {
 
     /// Writes queued frames, with one system call for each link that has any. A long queue takes several
     /// iterations.
-    pub fn flush(&mut self, now: Timestamp) {
+    pub(crate) fn flush(&mut self, now: Timestamp) {
         let mut indexes = std::mem::take(&mut self.pending_writes);
         for index in indexes.drain(..) {
             self.write_link(now, index);

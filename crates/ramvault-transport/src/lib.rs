@@ -1,5 +1,5 @@
 //! Connections and sessions on nonblocking sockets, for both members and clients.
-//! [`Endpoint`] documents the calling contract, and `docs/transport.md` the behavior and limits.
+//! [`Transport`] documents the calling contract, and `docs/transport.md` the behavior and limits.
 
 #![forbid(unsafe_code)]
 
@@ -12,13 +12,15 @@ mod reader;
 mod sender;
 mod socket;
 mod status;
-mod stream;
+mod transport;
 
 pub use address::{Address, AddressError};
 pub use connection::MAX_SESSION_SILENCE;
-pub use endpoint::{Endpoint, EndpointEvent, EndpointSetup, SendJob};
+pub use endpoint::{Endpoint, EndpointEvent, SendJob};
 pub use ramvault_channel::{FrameKind, MAX_FRAME_BYTES, Preamble, Refusal};
 pub use reader::{FrameReader, ReadError, ReadOutcome};
 pub use socket::{Listener, connect_socket};
 pub use status::{SlotStatus, TransportCounters, TransportStatus};
-pub use stream::{Priority, Stream, StreamDialer};
+pub use transport::{
+    EndpointId, EndpointMut, EndpointRef, EndpointSetup, MemberEndpoint, Transport, get_lane,
+};

@@ -6,12 +6,10 @@ use std::sync::Arc;
 
 use ramvault_channel::{LENGTH_BYTES, MAX_FRAME_BYTES, Sealer};
 use ramvault_codec::SecretBytes;
-use ramvault_protocol::message::Body;
 use ramvault_protocol::{Message, PROTOCOL_VERSION};
+use socket2::Socket;
 
-use crate::Priority;
 use crate::connection::CONTENT_MESSAGE;
-use crate::socket::Carrier;
 
 /// Messages are dropped while this much waits for the socket. It holds 16 messages of the largest size.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -34,12 +32,9 @@ thread_local! {
     static SEAL_BUFFERS: RefCell<SealBuffers> = RefCell::default();
 }
 
-/// Frames are encrypted before they are queued, so both buffers hold only ciphertext. A stream has its own queue,
-/// and leaves them empty.
+/// Frames are encrypted before they are queued, so both buffers hold only ciphertext.
 pub(crate) struct SendHalf {
-    carrier: Arc<Carrier>,
-    /// Whether a stream has got frames since its last flush.
-    needs_flush: bool,
+    carrier: Arc<Socket>,
     sealer: Option<Sealer>,
     /// The session's protocol version.
     version: u16,
@@ -50,10 +45,9 @@ pub(crate) struct SendHalf {
 }
 
 impl SendHalf {
-    pub(crate) fn new(carrier: Arc<Carrier>) -> Self {
+    pub(crate) fn new(carrier: Arc<Socket>) -> Self {
         Self {
             carrier,
-            needs_flush: false,
             sealer: None,
             version: PROTOCOL_VERSION,
             draining: SecretBytes::default(),
@@ -71,10 +65,6 @@ impl SendHalf {
         Arc::ptr_eq(&self.carrier, &other.carrier)
     }
 
-    pub(crate) fn is_stream(&self) -> bool {
-        self.carrier.as_socket().is_none()
-    }
-
     pub(crate) fn set_sealer(&mut self, sealer: Sealer, version: u16) {
         (self.sealer, self.version) = (Some(sealer), version);
     }
@@ -85,37 +75,23 @@ impl SendHalf {
 
     /// Returns whether `write_queued` has anything to do.
     pub(crate) fn has_output(&self) -> bool {
-        self.needs_flush || self.get_queued_bytes() > 0
+        self.get_queued_bytes() > 0
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        MAX_QUEUED_BYTES
-            <= match &*self.carrier {
-                Carrier::Socket(_) => self.get_queued_bytes(),
-                Carrier::Stream(stream, _) => stream.get_queued_bytes(),
-            }
-    }
-
-    fn append_bytes(&mut self, bytes: &[u8], is_write: bool) {
-        match &*self.carrier {
-            Carrier::Socket(_) => self.filling.extend_from_slice(bytes),
-            Carrier::Stream(stream, write_priority) => {
-                stream.queue_bytes(bytes, if is_write { *write_priority } else { Priority::Request });
-                self.needs_flush = true;
-            }
-        }
+        MAX_QUEUED_BYTES <= self.get_queued_bytes()
     }
 
     pub(crate) fn queue_cleartext(&mut self, frame: &[u8]) {
         if !self.is_full() {
-            self.append_bytes(&[&(frame.len() as u32).to_le_bytes(), frame].concat(), false);
+            self.filling.extend_from_slice(&[&(frame.len() as u32).to_le_bytes(), frame].concat());
         }
     }
 
     /// Drops a message that the session's version cannot express. Returns what `queue_sealed` does.
     pub(crate) fn queue_message(&mut self, message: &Message) -> Option<usize> {
         let version = self.version;
-        self.queue_frame(matches!(message.body, Body::Write(_)), |output| {
+        self.queue_sealed(|output| {
             output.extend_from_slice(&[CONTENT_MESSAGE]);
             message.encode_head(version, output)
         })
@@ -125,14 +101,6 @@ impl SendHalf {
     /// the socket has taken already, or `None` if the frame was dropped.
     pub(crate) fn queue_sealed<'a>(
         &mut self,
-        write_payload: impl FnOnce(&mut SecretBytes) -> Option<&'a [u8]>,
-    ) -> Option<usize> {
-        self.queue_frame(false, write_payload)
-    }
-
-    fn queue_frame<'a>(
-        &mut self,
-        is_write: bool,
         write_payload: impl FnOnce(&mut SecretBytes) -> Option<&'a [u8]>,
     ) -> Option<usize> {
         let (is_full, is_empty) = (self.is_full(), self.get_queued_bytes() == 0);
@@ -154,10 +122,10 @@ impl SendHalf {
             head.clear();
             let is_direct = is_empty && frame.len() >= MIN_DIRECT_FRAME_BYTES && !sealer.is_exhausted();
             // After an error the frame is queued, so `write_queued` fails too.
-            let socket = self.carrier.as_socket().filter(|_| is_direct);
+            let socket = Some(&self.carrier).filter(|_| is_direct);
             let result = socket.map(|socket| socket.send_with_flags(frame, libc::MSG_NOSIGNAL));
             let sent_bytes = result.and_then(Result::ok).unwrap_or(0);
-            self.append_bytes(&frame[sent_bytes..], is_write);
+            self.filling.extend_from_slice(&frame[sent_bytes..]);
             Some(sent_bytes)
         })
     }
@@ -167,15 +135,10 @@ impl SendHalf {
         if self.sealer.as_ref().is_some_and(Sealer::is_exhausted) {
             return Err(io::Error::other("the session key reached its usage limit"));
         }
-        let socket = match &*self.carrier {
-            Carrier::Socket(socket) if self.get_queued_bytes() > 0 => socket,
-            Carrier::Socket(_) => return Ok(0),
-            Carrier::Stream(stream, _) => {
-                self.needs_flush = false;
-                stream.flush();
-                return Ok(0);
-            }
-        };
+        if self.get_queued_bytes() == 0 {
+            return Ok(0);
+        }
+        let socket = &self.carrier;
         let draining = &self.draining[self.written_bytes..];
         let draining = &draining[..draining.len().min(MAX_WRITE_BYTES)];
         let filling = &self.filling[..self.filling.len().min(MAX_WRITE_BYTES - draining.len())];
@@ -216,44 +179,6 @@ impl SendHalf {
     pub(crate) fn release_unused_buffers(&mut self) {
         if self.has_unused_buffers() {
             (self.draining, self.filling) = Default::default();
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::mpsc;
-
-    use super::*;
-    use crate::Stream;
-
-    struct RecordingStream(mpsc::Sender<Priority>);
-
-    impl Stream for RecordingStream {
-        fn queue_bytes(&self, _: &[u8], priority: Priority) {
-            self.0.send(priority).unwrap();
-        }
-
-        fn get_queued_bytes(&self) -> usize {
-            0
-        }
-
-        fn flush(&self) {}
-
-        fn read_vectored(&self, _: &mut [io::IoSliceMut<'_>]) -> io::Result<usize> {
-            Err(io::ErrorKind::WouldBlock.into())
-        }
-    }
-
-    #[test]
-    fn only_a_write_has_the_priority_of_its_stream() {
-        for write_priority in [Priority::Commit, Priority::Background] {
-            let (sender, priorities) = mpsc::channel();
-            let carrier = Carrier::Stream(Arc::new(RecordingStream(sender)), write_priority);
-            let mut send_half = SendHalf::new(carrier.into());
-            send_half.append_bytes(b"write", true);
-            send_half.append_bytes(b"fetch", false);
-            assert_eq!(Vec::from_iter(priorities.try_iter()), [write_priority, Priority::Request]);
         }
     }
 }

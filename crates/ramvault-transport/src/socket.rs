@@ -3,29 +3,15 @@
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::{fs, io};
 
 use socket2::{SockAddr, Socket, Type};
 
-use crate::{Address, Priority, Stream};
+use crate::Address;
 
 const LISTEN_BACKLOG: i32 = 256;
 
-/// What carries the bytes of a connection.
-pub(crate) enum Carrier {
-    Socket(Socket),
-    /// With the priority of its `Write` messages.
-    Stream(Arc<dyn Stream>, Priority),
-}
-
-impl Carrier {
-    pub(crate) fn as_socket(&self) -> Option<&Socket> {
-        if let Self::Socket(socket) = self { Some(socket) } else { None }
-    }
-}
-
-/// A listening socket. Connections wait in its backlog until an `Endpoint` takes it.
+/// A listening socket. Connections wait in its backlog until a `Transport` takes it.
 #[derive(Debug)]
 pub struct Listener {
     socket: Socket,
@@ -52,7 +38,7 @@ impl Listener {
     }
 
     /// The new socket inherits `TCP_NODELAY`.
-    pub(crate) fn accept_socket(&self) -> io::Result<Socket> {
+    pub fn accept_socket(&self) -> io::Result<Socket> {
         Ok(self.socket.accept4(libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC)?.0)
     }
 }

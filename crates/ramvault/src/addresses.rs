@@ -1,6 +1,5 @@
 //! Where to dial a volume's members.
 
-use ramvault_relay::Relay;
 use ramvault_transport::Address;
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +15,6 @@ pub struct Addresses {
     pub cache: Vec<Address>,
     /// By home array, then by slot.
     pub homes: Vec<Vec<Address>>,
-    /// The members behind one of these are dialed through it while it answers, and otherwise directly.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub relays: Vec<Relay>,
 }
 
 impl Addresses {

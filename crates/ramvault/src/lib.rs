@@ -61,7 +61,6 @@ pub use ramvault_protocol::volume::{
 pub use ramvault_protocol::{
     Genesis, Lifecycle, MemberStates, NodeKey, Release, SlotSet, Unavailability, VolumeId,
 };
-pub use ramvault_relay::Relay;
 pub use ramvault_transport::Address;
 
 pub use addresses::Addresses;

@@ -49,7 +49,7 @@ pub struct Options {
     /// costs about one core. The default is on with 8 cores or more.
     pub polling: bool,
     /// Threads that encode and send the cache array's large entries, which only high write rates produce.
-    /// They sleep otherwise, and none is started behind relays. The default is one per 5 cores, at most 6.
+    /// They sleep otherwise. The default is one per 5 cores, at most 6.
     pub sender_thread_count: usize,
     /// Whether a write goes to the cache array or to its home.
     pub write_routing: WriteRouting,
@@ -57,8 +57,8 @@ pub struct Options {
     /// because it takes 4.4 KB of memory per written sector, and reads the whole volume after each attach. Turn
     /// it on if updates of cold sectors decide the latency (`journal/hot-sectors.md`).
     pub keep_volume_in_memory: bool,
-    /// `None` dials every member directly instead of through the relays of [`Addresses`](crate::Addresses).
-    pub relay_interval: Option<()>,
+    /// Has no effect. Programs written for release 0.3.0 may set it.
+    pub relay_interval: Option<Duration>,
     /// Switches for trade-offs.
     pub tuning: Tuning,
 }
@@ -78,7 +78,7 @@ impl Default for Options {
             write_routing: config.write_routing,
             keep_volume_in_memory: config.keep_volume_in_memory,
             tuning: Tuning::default(),
-            relay_interval: Some(()),
+            relay_interval: None,
         }
     }
 }

@@ -1,14 +1,16 @@
 //! A small volume for examples and for an application's own tests (feature `testing`).
 
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use mio::{Events, Poll, Registry, Token, Waker};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token, Waker};
 use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
-use ramvault_channel::{BootKey, LocalNode, generate_random_bytes};
+use ramvault_channel::{BootKey, generate_random_bytes};
 use ramvault_protocol::{Member, MemberConfig, MemberSetup, Slot, Timestamp};
-use ramvault_transport::{Endpoint, EndpointEvent, EndpointSetup, Listener};
+use ramvault_transport::{EndpointEvent, EndpointId, EndpointSetup, Listener, MemberEndpoint, Transport};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::driver::reserve_descriptors;
@@ -54,7 +56,12 @@ impl TestVolume {
         let slot_count = Geometry::STANDARD.slot_count();
         reserve_descriptors(2 * slot_count * (slot_count + 1)).expect("descriptors for two full meshes");
         let keys = TestKeys::generate();
-        let create_founders = || (0..slot_count).map(|_| Founder::new(&keys)).collect::<Vec<_>>();
+        let create_founder = |_| {
+            let key = BootKey::generate();
+            let evidence = keys.create_evidence(key.get_public_key(), FOUNDER_RELEASE);
+            (key, evidence)
+        };
+        let create_founders = || (0..slot_count).map(create_founder).collect::<Vec<_>>();
         let (home, cache) = (create_founders(), create_founders());
         let credential = create_credential(&VolumeSpec {
             capacity,
@@ -66,20 +73,24 @@ impl TestVolume {
             cache_line_count: DEFAULT_CACHE_LINE_COUNT,
         });
         let credential = credential.expect("a valid capacity");
-        let addresses =
-            Addresses { homes: vec![get_addresses(&home)], cache: get_addresses(&cache), relays: Vec::new() };
-
-        let poll = Poll::new().expect("an epoll instance");
-        let registry = Arc::new(poll.registry().try_clone().expect("a descriptor"));
-        let stop_waker = Waker::new(poll.registry(), STOP_TOKEN).expect("an eventfd");
-        let mut members = Vec::new();
+        let mut enclaves = Vec::from_iter((0..slot_count).map(|_| TestEnclave::new(&keys)));
+        let addresses = Vec::from_iter(enclaves.iter().map(|enclave| enclave.address.clone()));
         for (genesis, founders) in credential.iter_arrays().zip([home, cache]) {
-            let peer_addresses = get_addresses(&founders);
-            for (slot, founder) in (0..).map(Slot).zip(founders) {
-                members.push(founder.start(genesis, slot, &peer_addresses, &registry, members.len()));
+            for ((slot, founder), enclave) in (0..).map(Slot).zip(founders).zip(&mut enclaves) {
+                enclave.add_member(genesis, slot, founder, &addresses);
             }
         }
-        let thread = Some(std::thread::spawn(|| run_members(poll, members)));
+        let addresses = Addresses { homes: vec![addresses.clone()], cache: addresses };
+
+        let poll = Poll::new().expect("an epoll instance");
+        let stop_waker = Waker::new(poll.registry(), STOP_TOKEN).expect("an eventfd");
+        for (index, enclave) in enclaves.iter().enumerate() {
+            let source = &mut SourceFd(&enclave.poll.as_raw_fd());
+            poll.registry()
+                .register(source, Token(index), Interest::READABLE)
+                .expect("a nested epoll instance");
+        }
+        let thread = Some(std::thread::spawn(|| run_enclaves(poll, enclaves)));
         Self { credential, addresses, stop_waker, thread }
     }
 
@@ -100,28 +111,35 @@ impl Drop for TestVolume {
     }
 }
 
-struct Founder {
-    boot_key: BootKey,
-    evidence: Evidence,
-    listener: Listener,
+/// One slot of both arrays. A transport needs its own `Poll`.
+struct TestEnclave {
+    poll: Poll,
+    transport: Transport,
+    address: Address,
+    /// By endpoint index.
+    members: Vec<(EndpointId, Member)>,
 }
 
-impl Founder {
+impl TestEnclave {
     fn new(keys: &TestKeys) -> Self {
-        let boot_key = BootKey::generate();
-        let evidence = keys.create_evidence(boot_key.get_public_key(), FOUNDER_RELEASE);
+        let (poll, key) = (Poll::new().expect("an epoll instance"), BootKey::generate());
+        let registry = Arc::new(poll.registry().try_clone().expect("a descriptor"));
+        let evidence = keys.create_evidence(key.get_public_key(), FOUNDER_RELEASE);
         let listener = Listener::bind(&Address::Tcp(([127, 0, 0, 1], 0).into())).expect("a loopback port");
-        Self { boot_key, evidence, listener }
+        let (address, mut transport) =
+            (listener.get_address().clone(), Transport::for_enclave(registry, key.into()));
+        transport.set_evidence(evidence);
+        transport.add_listener(listener).expect("a registered listener");
+        Self { poll, transport, address, members: Vec::new() }
     }
 
-    fn start(
-        self,
+    fn add_member(
+        &mut self,
         genesis: &Genesis,
         slot: Slot,
-        peer_addresses: &[Address],
-        registry: &Arc<Registry>,
-        endpoint_index: usize,
-    ) -> (Member, Endpoint) {
+        (key, evidence): (BootKey, Evidence),
+        addresses: &[Address],
+    ) {
         let setup = MemberSetup {
             genesis: genesis.clone(),
             identity: genesis.founders[slot.index()],
@@ -130,59 +148,70 @@ impl Founder {
             seed: generate_random_bytes(),
             config: MemberConfig::default(),
         };
-        let endpoint = Endpoint::new(EndpointSetup {
-            node: Arc::new(LocalNode::member(self.boot_key, slot, self.evidence)),
+        let id = self.transport.add_endpoint(EndpointSetup {
             genesis,
-            addresses: peer_addresses.iter().cloned().map(Some).collect(),
-            listener: Some((self.listener, peer_addresses[slot.index()].clone())),
-            registry: Arc::clone(registry),
-            endpoint_index,
+            addresses: addresses.iter().cloned().map(Some).collect(),
+            member: Some(MemberEndpoint {
+                key,
+                slot,
+                advertised_address: self.address.clone(),
+                evidence: Some(evidence),
+            }),
         });
-        (Member::new(setup, Timestamp::ZERO).expect("a founder"), endpoint.expect("a registered listener"))
+        self.members
+            .push((id.expect("a new array"), Member::new(setup, Timestamp::ZERO).expect("a founder")));
     }
-}
 
-fn create_array_spec(geometry: Geometry, founders: &[Founder]) -> ArraySpec {
-    let founders =
-        founders.iter().map(|founder| (founder.boot_key.get_public_key(), founder.evidence.clone()));
-    ArraySpec { geometry, founders: founders.collect() }
-}
+    fn get_deadline(&self) -> Option<Timestamp> {
+        self.members
+            .iter()
+            .filter_map(|(_, member)| member.poll_timeout())
+            .chain(self.transport.poll_timeout())
+            .min()
+    }
 
-fn get_addresses(founders: &[Founder]) -> Vec<Address> {
-    founders.iter().map(|founder| founder.listener.get_address().clone()).collect()
-}
-
-fn run_members(mut poll: Poll, mut members: Vec<(Member, Endpoint)>) {
-    let (origin, mut events) = (Instant::now(), Events::with_capacity(256));
-    loop {
-        let deadlines =
-            members.iter().flat_map(|(member, endpoint)| [member.poll_timeout(), endpoint.poll_timeout()]);
-        let timeout = deadlines.flatten().min().map(|deadline| deadline.saturating_sub(origin.elapsed()));
-        // An interrupted poll returns no events, like a timeout.
-        let _ = poll.poll(&mut events, timeout);
-        for event in &events {
-            let Some((_, endpoint)) = members.get_mut(Endpoint::get_endpoint_index(event.token())) else {
-                return;
-            };
-            endpoint.handle_event(event);
-        }
-        let now = origin.elapsed();
-        for (member, endpoint) in &mut members {
-            while let Some(event) = endpoint.poll_event(now) {
-                if let EndpointEvent::Message { from, message } = event {
-                    let owner = member.record().owner;
-                    member.set_owner_connected(owner.is_some_and(|owner| endpoint.has_session(owner.key)));
-                    member.handle_message(now, from, message);
-                }
+    fn run_iteration(&mut self, now: Timestamp) {
+        while let Some((id, event)) = self.transport.poll_event(now) {
+            if let EndpointEvent::Message { from, message } = event {
+                let (member, endpoint) = (&mut self.members[id.index()].1, self.transport.get_endpoint(id));
+                let owner = member.record().owner;
+                member.set_owner_connected(owner.is_some_and(|owner| endpoint.has_session(owner.key)));
+                member.handle_message(now, from, message);
             }
-            endpoint.handle_timeout(now);
+        }
+        self.transport.handle_timeout(now);
+        for (id, member) in &mut self.members {
             if member.poll_timeout().is_some_and(|deadline| deadline <= now) {
                 member.handle_timeout(now);
             }
             while let Some(transmit) = member.poll_transmit() {
-                endpoint.send(now, &transmit);
+                self.transport.get_endpoint_mut(*id).send(now, &transmit);
             }
-            endpoint.flush(now);
         }
+        self.transport.flush(now);
+    }
+}
+
+fn create_array_spec(geometry: Geometry, founders: &[(BootKey, Evidence)]) -> ArraySpec {
+    let founders = founders.iter().map(|(key, evidence)| (key.get_public_key(), evidence.clone()));
+    ArraySpec { geometry, founders: founders.collect() }
+}
+
+/// `poll` reports which enclave's own `Poll` has events, by its index.
+fn run_enclaves(mut poll: Poll, mut enclaves: Vec<TestEnclave>) {
+    let (origin, mut ready_enclaves) = (Instant::now(), Events::with_capacity(enclaves.len() + 1));
+    let mut events = Events::with_capacity(1024);
+    loop {
+        let deadline = enclaves.iter().filter_map(TestEnclave::get_deadline).min();
+        // An interrupted poll returns no events, like a timeout.
+        let _ = poll
+            .poll(&mut ready_enclaves, deadline.map(|deadline| deadline.saturating_sub(origin.elapsed())));
+        for ready in &ready_enclaves {
+            let Some(enclave) = enclaves.get_mut(ready.token().0) else { return };
+            let _ = enclave.poll.poll(&mut events, Some(Duration::ZERO));
+            events.iter().for_each(|event| enclave.transport.handle_event(event));
+        }
+        let now = origin.elapsed();
+        enclaves.iter_mut().for_each(|enclave| enclave.run_iteration(now));
     }
 }

@@ -267,7 +267,7 @@ fn closes_control_connections_beyond_the_limit() {
 
 /// The tests' enclave is the worst case: it is built together with the simulator and every test feature.
 #[test]
-fn the_binary_has_no_simulator_test_relay_or_affinity_code() {
+fn the_binary_has_no_simulator_test_or_affinity_code() {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-enclave-contents");
     crate::support::assert_success(Command::new(script).arg(ENCLAVE).output().unwrap());
     let output = Command::new(script).arg(env!("CARGO_BIN_EXE_ramvault")).output().unwrap();

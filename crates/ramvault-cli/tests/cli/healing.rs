@@ -1,6 +1,5 @@
 //! A dead host's slots move to standbys, and back, with no command.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::support::deployment::{TestDeployment, TestHost};
@@ -240,8 +239,6 @@ fn slots_without_a_standby_are_named_and_a_spare_machine_covers_them() {
     let load = UpdateLoad::start(cluster.attach());
     hosts[0].kill();
     wait_until("the spare machine has the slots", || cluster.run(&["status"]).status.success());
-    let addresses = Cluster::open(cluster.directory()).unwrap().get_addresses();
-    assert_eq!(BTreeSet::from_iter(addresses.relays.iter().map(|relay| relay.address)).len(), 6);
     // A commit now needs the healed members.
     hosts[1].kill();
     load.verify_with(|| cluster.attach());
@@ -280,11 +277,11 @@ fn the_successors_of_two_dead_incumbents_do_not_wait_for_each_other() {
 }
 
 #[test]
-fn standbys_leave_the_relay_its_port_and_give_theirs_to_a_move() {
+fn standbys_give_their_ports_to_a_move() {
     run_in_namespaces(|| {
         let fleet = create_fleet(&DOMAINS[..8]);
         let path = fleet.operator_directory.join("hosts.toml");
-        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("27500", "27405")).unwrap();
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("27500", "27404")).unwrap();
         fleet.start_daemons().unwrap();
         run_program(fleet.create_command("create").args(VOLUME)).unwrap();
         let cluster = Cluster::open(&fleet.operator_directory).unwrap();
@@ -305,7 +302,6 @@ fn standbys_leave_the_relay_its_port_and_give_theirs_to_a_move() {
         };
         // The other hosts have four members, and no port to spare.
         assert_eq!(list_standby_hosts(), ["h2", "h3", "h4", "h5", "h6", "h7"]);
-        assert!(wait_for_hosts().hosts.iter().all(|host| host.relay_port == Some(27405)));
 
         run_program(fleet.create_command("move").args(["--from", "h0", "--to", "h2,h3,h5,h6"])).unwrap();
         assert_eq!(list_standby_hosts(), ["h4", "h7"]);

@@ -212,14 +212,13 @@ fn attach_names_blank_members() {
 #[test]
 fn attach_finds_members_from_one_correct_address_per_array() {
     let cluster = TestCluster::start(1, CAPACITY);
-    let Addresses { mut homes, mut cache, relays } = cluster.cluster().get_addresses();
+    let Addresses { mut homes, mut cache } = cluster.cluster().get_addresses();
     let unused_address = ramvault::Address::Unix(cluster.directory().join("no-listener"));
     homes.iter_mut().chain([&mut cache]).for_each(|addresses| addresses[1..].fill(unused_address.clone()));
     let credential = cluster.cluster().load_credential().unwrap();
     let options = Options { attach_timeout: crate::support::TIMEOUT, ..Options::default() };
     let volume =
-        block_on(Volume::attach_with_options(&credential, &Addresses { homes, cache, relays }, options))
-            .unwrap();
+        block_on(Volume::attach_with_options(&credential, &Addresses { homes, cache }, options)).unwrap();
     assert_eq!(volume.read(0).wait().unwrap().state(), SectorState::Unwritten);
 }
 

@@ -22,7 +22,6 @@ mod nbd;
 mod operations_chaos;
 mod planned_work;
 mod recovery;
-mod relay;
 mod signer_memory;
 mod standby;
 mod supervision;

@@ -499,13 +499,9 @@ fn a_daemon_is_not_restarted_with_an_address_on_which_it_cannot_listen() {
         TcpListener::bind((hosts[0].address.address().ip(), 0)).unwrap(),
     );
     let used_address = listener.local_addr().unwrap();
-    for setting in [
-        format!("metrics_address = \"{used_address}\""),
-        format!("ports = [2000, 2001]\nrelay_port = {}", used_address.port()),
-    ] {
-        std::fs::write(&path, text.replace("\"h0\"\n", &format!("\"h0\"\n{setting}\n"))).unwrap();
-        assert_refusal(cluster.run(&["restart-host", "h0", "--timeout-seconds", "5"]), "could not listen on");
-    }
+    let setting = format!("metrics_address = \"{used_address}\"");
+    std::fs::write(&path, text.replace("\"h0\"\n", &format!("\"h0\"\n{setting}\n"))).unwrap();
+    assert_refusal(cluster.run(&["restart-host", "h0", "--timeout-seconds", "5"]), "could not listen on");
 }
 
 #[test]

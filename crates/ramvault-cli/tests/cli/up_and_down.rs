@@ -314,35 +314,6 @@ fn down_refuses_under_a_paused_signer_whose_sessions_have_timed_out() {
     assert_success(run_down(cluster.directory()));
 }
 
-#[test]
-fn read_spares_a_paused_signer_whose_relays_have_restarted_but_not_one_that_was_killed() {
-    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
-    let mut signer = cluster.command("bench").args(["--seconds=600", "--rate=1000"]).spawn().unwrap();
-    wait_until("the signer runs its load", || cluster.directory().join("bench-filled").exists());
-    let wait_for_sessions = || {
-        cluster
-            .wait_for_status(|status| status.iter_members().all(|member| member.report.is_signer_connected))
-    };
-    wait_for_sessions();
-    send_signal(signer.id(), Signal::STOP);
-    for host in &mut hosts {
-        host.kill_daemon();
-        host.start();
-    }
-    cluster.wait_for_status(|status| status.is_healthy() && !status.is_signer_connected());
-    let output = cluster.read_sector(7);
-    if !output.status.success() {
-        send_signal(signer.id(), Signal::CONT);
-        wait_for_sessions();
-    }
-    signer.kill().unwrap();
-    signer.wait().unwrap();
-    assert!(!output.status.success(), "read fenced a paused signer");
-    assert_refusal(output, "paused or cut off");
-    cluster.wait_for_status(|status| status.is_healthy() && !status.is_signer_connected());
-    assert_success(cluster.read_sector(7));
-}
-
 /// Members cannot tell a killed signer from one whose connections the network has closed.
 fn start_and_kill_signer(cluster: &TestCluster) {
     let mut signer = cluster.command("bench").args(["--seconds=600", "--rate=10"]).spawn().unwrap();
@@ -361,7 +332,7 @@ fn read_does_not_fence_a_signer_that_has_not_closed_the_volume() {
 }
 
 #[test]
-fn down_refuses_behind_relays_until_a_signer_has_closed_the_volume() {
+fn down_refuses_in_a_deployment_until_a_signer_has_closed_the_volume() {
     let (cluster, _hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
     start_and_kill_signer(&cluster);
     assert_refusal(run_down(cluster.directory()), "may be paused or cut off");

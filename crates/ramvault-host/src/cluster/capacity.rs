@@ -41,10 +41,6 @@ pub(super) fn describe_target(
     let reported = status.hosts.iter().find(|other| other.name == host.name);
     let capacity_bytes = reported.and_then(|host| host.memory_capacity_bytes);
     let mut candidate = create_candidate(host, capacity_bytes.unwrap_or(0));
-    let relay_port = reported.and_then(|status| status.relay_port);
-    if host.get_port_range().zip(relay_port).is_some_and(|(ports, port)| ports.contains(&port)) {
-        candidate.free_port_count -= 1;
-    }
     for id in list_charged_slots(&host.name, layout, status) {
         candidate.charge_enclave(member_bytes[id.array]);
     }

@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use parking_lot::Mutex;
-use ramvault::{Geometry, Relay};
+use ramvault::Geometry;
 use ramvault_channel::Measurement;
 use ramvault_protocol::ArrayId;
 
-use super::addresses::load_relays;
 use super::{STATUS_TIMEOUT, save_layout};
 use crate::control::{HostClient, Keyring, REQUEST_TIMEOUT, Request, query_hosts};
 use crate::files::try_lock_file;
@@ -23,7 +21,6 @@ pub(super) struct HostSet {
     pub deployment: Deployment,
     pub keyring: Arc<Keyring>,
     pub volume_id: Option<ArrayId>,
-    pub relays: Mutex<Vec<Relay>>,
 }
 
 pub(crate) struct DirectoryLock(File);
@@ -39,8 +36,7 @@ impl HostSet {
     pub fn load(directory: &ClusterDirectory, volume_id: Option<ArrayId>) -> Result<Self> {
         let deployment = Deployment::load(&directory.get_deployment_path())?;
         let keyring = Keyring::load_for_operator(directory)?;
-        let relays = Mutex::new(load_relays(directory));
-        Ok(Self { directory: directory.clone(), deployment, keyring, volume_id, relays })
+        Ok(Self { directory: directory.clone(), deployment, keyring, volume_id })
     }
 
     pub fn create_client(&self, host: &HostConfig) -> HostClient {

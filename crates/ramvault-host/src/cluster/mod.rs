@@ -101,7 +101,7 @@ impl Cluster {
     }
 
     pub fn get_addresses(&self) -> Addresses {
-        self.hosts.get_addresses(&self.get_layout())
+        self.get_layout().get_addresses()
     }
 
     pub fn load_credential(&self) -> Result<Credential> {
@@ -124,7 +124,7 @@ impl Cluster {
             }
             self.get_layout()
         });
-        self.hosts.record_relays(&self.layout.lock(), &status.hosts).ok();
+        self.hosts.restore_addresses(&self.layout.lock()).ok();
         let occupants =
             status.iter_members().filter(|member| status.arrays[member.array].find_standby(member).is_some());
         *self.standby_hosts.lock() = occupants.map(|member| (member.get_id(), member.host.clone())).collect();

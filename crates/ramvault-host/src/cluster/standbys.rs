@@ -361,8 +361,6 @@ fn describe_standby_host(
     status: &ClusterStatus,
 ) -> Candidate {
     let mut candidate = describe_target(host, member_bytes, layout, status);
-    let has_relay = status.hosts.iter().any(|other| other.name == host.name && other.relay_port.is_some());
-    candidate.free_port_count = candidate.free_port_count.saturating_sub(usize::from(!has_relay));
     for (array, standby) in layout.iter_standbys().filter(|(_, standby)| standby.host == host.name) {
         if status.arrays[array].find_occupant(standby).is_none() {
             candidate.charge_enclave(member_bytes[array]);

@@ -1,4 +1,4 @@
-//! The daemon on each machine: a supervisor behind a control listener, a metrics endpoint and a relay.
+//! The daemon on each machine: a supervisor behind a control listener and a metrics endpoint.
 
 mod build_recovery;
 mod listen_address;
@@ -106,7 +106,6 @@ impl Host {
                 },
             );
         })?;
-        host.spawn_task("relay", Service::serve_relay)?;
         host.spawn_periodic_task("health", LOSS_CHECK_INTERVAL, Service::check_for_lost_arrays)?;
         host.spawn_periodic_task("synchronization", SYNCHRONIZATION_INTERVAL, Service::synchronize_layout)?;
         host.spawn_periodic_task("local-state", SYNCHRONIZATION_INTERVAL, Service::refresh_local_state)?;
@@ -175,7 +174,6 @@ impl Drop for Host {
     fn drop(&mut self) {
         self.is_stopping.store(true, Ordering::Relaxed);
         self.listeners.iter().for_each(|listener| shut_down_listener(listener));
-        self.service.stop_relay();
         for thread in self.threads.drain(..) {
             thread.thread().unpark();
             thread.join().ok();

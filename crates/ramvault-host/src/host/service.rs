@@ -6,7 +6,6 @@ mod drained_peers;
 mod erased_volumes;
 mod health;
 mod maintenance;
-mod relay;
 mod reservation;
 mod standby;
 mod synchronization;
@@ -26,7 +25,6 @@ use drain::{Drain, read_boot_id};
 use erased_volumes::ErasedVolumes;
 use parking_lot::Mutex;
 use ramvault_protocol::ArrayId;
-use relay::RelayListener;
 use serde_json::{Value, to_value};
 
 use crate::agreement::Acceptor;
@@ -52,7 +50,8 @@ pub(super) struct Service {
     deployment: Deployment,
     keyring: Arc<Keyring>,
     health: health::Health,
-    relay: RelayListener,
+    /// Where the host and its enclaves listen.
+    ip: IpAddr,
     reservation: reservation::MemoryReservation,
     standbys: standby::Standbys,
     layout: Mutex<Option<Arc<Layout>>>,
@@ -86,7 +85,7 @@ impl Service {
         let erased_path = directory.get_host_path(&config.name).join("erased.json");
         Ok(Self {
             keyring,
-            relay: RelayListener::new(&config, ip)?,
+            ip,
             config,
             supervisor,
             refused_connection_count: AtomicU64::new(0),

@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::time::Duration;
 
 use mio::Interest;
 use mio::event::Event;
@@ -17,16 +16,12 @@ use super::Endpoint;
 use super::reachability::DialTest;
 use crate::connection::{Connection, Effects};
 use crate::sender::{MAX_WRITE_BYTES, SendHalf};
-use crate::socket::Carrier;
 use crate::{Address, FrameReader, ReadError, ReadOutcome};
 
 /// Beyond this many accepted connections without a session, one of them is closed.
 const MAX_UNAUTHENTICATED_LINKS: usize = 32;
 /// Beyond this many connections, new ones are closed at once. Dials are not limited by it.
 const MAX_LINKS: usize = 256;
-const MAX_ACCEPTS_PER_ITERATION: usize = 16;
-/// After an error such as `EMFILE`, no new readiness event announces the waiting connections.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A connection with its socket and readiness.
 pub(super) struct Link {
@@ -37,13 +32,10 @@ pub(super) struct Link {
     /// Whether a `SendJob` holds the connection's sending half.
     pub(super) is_lent: bool,
     pub(super) deferred_messages: Vec<Message>,
-    pub(super) carrier: Arc<Carrier>,
+    pub(super) carrier: Arc<Socket>,
     /// When a read last ended inside a frame.
     pub(super) partial_frame_time: Option<Timestamp>,
     pub(super) reader: FrameReader,
-    /// The client has said that a relay carries this link.
-    is_relayed: bool,
-    has_been_read: bool,
     is_read_scheduled: bool,
     is_write_scheduled: bool,
     /// The socket's buffer is full, and `Interest::WRITABLE` is registered. It is not registered
@@ -54,23 +46,15 @@ pub(super) struct Link {
 }
 
 /// Counts the bytes that it reads.
-struct CountingReader<'a>(&'a Carrier, &'a mut u64);
+struct CountingReader<'a>(&'a Socket, &'a mut u64);
 
 impl Read for CountingReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let result = match self.0 {
-            Carrier::Socket(socket) => { socket }.read(buffer),
-            Carrier::Stream(stream, _) => stream.read_vectored(&mut [io::IoSliceMut::new(buffer)]),
-        };
-        result.inspect(|count| *self.1 += *count as u64)
+        { self.0 }.read(buffer).inspect(|count| *self.1 += *count as u64)
     }
 
     fn read_vectored(&mut self, buffers: &mut [io::IoSliceMut<'_>]) -> io::Result<usize> {
-        let result = match self.0 {
-            Carrier::Socket(socket) => { socket }.read_vectored(buffers),
-            Carrier::Stream(stream, _) => stream.read_vectored(buffers),
-        };
-        result.inspect(|count| *self.1 += *count as u64)
+        { self.0 }.read_vectored(buffers).inspect(|count| *self.1 += *count as u64)
     }
 }
 
@@ -87,18 +71,16 @@ impl Endpoint {
     pub(super) fn add_link(
         &mut self,
         now: Timestamp,
-        carrier: Carrier,
+        carrier: Socket,
         dial_target: Option<(Slot, Address)>,
     ) -> io::Result<usize> {
         let index = self.find_free_index();
         self.links.resize_with(self.links.len().max(index + 1), || None);
-        if let Some(socket) = carrier.as_socket() {
-            self.registry.register(
-                &mut SourceFd(&socket.as_raw_fd()),
-                self.get_token(index),
-                Interest::READABLE,
-            )?;
-        }
+        self.registry.register(
+            &mut SourceFd(&carrier.as_raw_fd()),
+            self.get_token(index),
+            Interest::READABLE,
+        )?;
         let carrier = Arc::new(carrier);
         let sender = SendHalf::new(Arc::clone(&carrier));
         self.links[index] = Some(Link {
@@ -113,8 +95,6 @@ impl Endpoint {
             carrier,
             partial_frame_time: None,
             reader: FrameReader::default(),
-            is_relayed: false,
-            has_been_read: false,
             is_read_scheduled: false,
             is_write_scheduled: false,
             is_blocked: false,
@@ -127,9 +107,7 @@ impl Endpoint {
     pub(super) fn close_link(&mut self, now: Timestamp, index: usize) {
         let Some(link) = self.links[index].take() else { return };
         // Closing alone would leave the registration while a forked child holds the descriptor.
-        if let Some(socket) = link.carrier.as_socket() {
-            let _ = self.registry.deregister(&mut SourceFd(&socket.as_raw_fd()));
-        }
+        let _ = self.registry.deregister(&mut SourceFd(&link.carrier.as_raw_fd()));
         self.foreground_reads.retain(|other| *other != index);
         self.background_reads.retain(|other| *other != index);
         self.pending_writes.retain(|other| *other != index);
@@ -142,10 +120,6 @@ impl Endpoint {
         {
             self.dialers[slot.index()].record_refused_connection();
         }
-        // A relay closes a stream in order when its client has, and resets it when the relay itself ends.
-        if error.kind() == io::ErrorKind::ConnectionReset && self.get_link(index).is_relayed {
-            self.record_silent_client(index);
-        }
         self.close_link(now, index);
     }
 
@@ -157,21 +131,15 @@ impl Endpoint {
         self.timed_out_clients.drain(..self.timed_out_clients.len().saturating_sub(MAX_LINKS));
     }
 
-    pub(super) fn accept_links(&mut self, now: Timestamp) {
-        for _ in 0..MAX_ACCEPTS_PER_ITERATION {
-            let evicted_index = self.find_evictable_link();
-            // Accepts outpace reads, so a flood could otherwise displace every link before its `Hello` is seen.
-            if let Some(index) = evicted_index.filter(|&index| !self.get_link(index).has_been_read) {
-                return self.schedule_read(index);
-            }
-            let Some(listener) = &self.listener else { return };
-            let result =
-                listener.accept_socket().and_then(|socket| self.admit_socket(now, socket, evicted_index));
-            match result.map_err(|error| error.kind()) {
-                Ok(()) | Err(io::ErrorKind::ConnectionAborted) => {}
-                Err(io::ErrorKind::WouldBlock) => return self.accept_at = None,
-                Err(_) => return self.accept_at = Some(now + ACCEPT_RETRY_DELAY),
-            }
+    pub(crate) fn accept_socket(&mut self, now: Timestamp, socket: Socket) {
+        if let Some(index) = self.find_evictable_link() {
+            self.close_link(now, index);
+        }
+        if self.links.iter().flatten().count() < MAX_LINKS
+            && let Ok(index) = self.add_link(now, socket, None)
+        {
+            // Otherwise a flood could displace every link before its `Hello` is seen.
+            self.read_link(now, index);
         }
     }
 
@@ -194,21 +162,6 @@ impl Endpoint {
         let ranks =
             links.iter().map(|&(key, created_at, index)| (Reverse(count_links(key)), created_at, index));
         ranks.min().map(|(.., index)| index)
-    }
-
-    fn admit_socket(
-        &mut self,
-        now: Timestamp,
-        socket: Socket,
-        evicted_index: Option<usize>,
-    ) -> io::Result<()> {
-        if let Some(index) = evicted_index {
-            self.close_link(now, index);
-        }
-        if self.links.iter().flatten().count() < MAX_LINKS {
-            self.add_link(now, Carrier::Socket(socket), None)?;
-        }
-        Ok(())
     }
 
     pub(super) fn handle_link_timeouts(&mut self, now: Timestamp) {
@@ -238,7 +191,7 @@ impl Endpoint {
     }
 
     pub(super) fn schedule_read(&mut self, index: usize) {
-        let is_client = self.listener.is_none();
+        let is_client = self.context.node.get_slot().is_none();
         let link = self.get_link(index);
         if !std::mem::replace(&mut link.is_read_scheduled, true) {
             let is_foreground =
@@ -273,7 +226,7 @@ impl Endpoint {
 
     pub(super) fn read_link(&mut self, now: Timestamp, index: usize) {
         let Some(link) = &mut self.links[index] else { return };
-        (link.is_read_scheduled, link.has_been_read) = (false, true);
+        link.is_read_scheduled = false;
         let (mut effects, mut read_bytes) = (Effects::default(), 0);
         let result = link.reader.read_frames(
             CountingReader(&link.carrier, &mut read_bytes),
@@ -314,11 +267,7 @@ impl Endpoint {
             return self.close_link(now, index);
         }
         let link = self.get_link(index);
-        link.is_relayed |= effects.is_relayed;
         if effects.is_newly_established {
-            if link.carrier.as_socket().is_none() {
-                link.connection.queue_relay_notice();
-            }
             match link.dial_test.take() {
                 Some(test) => return self.finish_dial_test(now, index, test),
                 None => self.add_route(now, index),
@@ -364,8 +313,6 @@ impl Endpoint {
         let token = self.get_token(index);
         let Some(link) = &mut self.links[index] else { return };
         let result = result.and_then(|sent_bytes| {
-            // A stream takes all bytes, and makes its own system calls.
-            let Some(socket) = link.carrier.as_socket() else { return Ok(()) };
             self.context.counters.write_call_count += 1;
             self.context.counters.sent_bytes += sent_bytes as u64;
             let is_blocked = link.connection.sender.get_queued_bytes() > 0 && sent_bytes < MAX_WRITE_BYTES;
@@ -374,7 +321,7 @@ impl Endpoint {
             }
             let interest =
                 if is_blocked { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
-            self.registry.reregister(&mut SourceFd(&socket.as_raw_fd()), token, interest)
+            self.registry.reregister(&mut SourceFd(&link.carrier.as_raw_fd()), token, interest)
         });
         match result {
             Ok(()) => self.schedule_write(index),

@@ -12,8 +12,9 @@ use crate::sender::SendHalf;
 const MAX_DEFERRED_MESSAGES: usize = 256;
 
 /// The deferred messages of one link. Call [`run`](Self::run) on any thread, then pass it to
-/// [`Endpoint::finish_send_job`]. The link sends nothing else in between.
+/// [`Transport::finish_send_job`](crate::Transport::finish_send_job). The link sends nothing else in between.
 pub struct SendJob {
+    pub(crate) endpoint_index: usize,
     link_index: usize,
     sender: SendHalf,
     messages: Vec<Message>,
@@ -24,7 +25,7 @@ pub struct SendJob {
 
 impl SendJob {
     /// Returns the link's index, for the next [`Endpoint::take_send_job`].
-    pub fn get_link_index(&self) -> usize {
+    pub(crate) fn get_link_index(&self) -> usize {
         self.link_index
     }
 
@@ -35,11 +36,6 @@ impl SendJob {
             _ => 0,
         };
         self.messages.iter().map(count_message).sum()
-    }
-
-    /// Returns whether the link is a stream, whose write wakes no member.
-    pub fn is_relayed(&self) -> bool {
-        self.sender.is_stream()
     }
 
     /// Encrypts the messages and writes them.
@@ -53,7 +49,7 @@ impl SendJob {
 
 impl Endpoint {
     /// Like [`send`](Self::send), but leaves the work to a job from [`take_send_job`](Self::take_send_job).
-    pub fn defer_send(&mut self, now: Timestamp, transmit: Transmit) {
+    pub(crate) fn defer_send(&mut self, now: Timestamp, transmit: Transmit) {
         match self.find_link(now, transmit.destination) {
             Some(index) => _ = self.defer_message(now, index, transmit.message),
             None => self.context.counters.unroutable_count += 1,
@@ -73,13 +69,14 @@ impl Endpoint {
 
     /// Returns a job for the first link from `start_index` on, cyclically, that has deferred messages and no
     /// unfinished job.
-    pub fn take_send_job(&mut self, start_index: usize) -> Option<SendJob> {
+    pub(crate) fn take_send_job(&mut self, start_index: usize) -> Option<SendJob> {
         let link_count = self.links.len();
         (start_index..start_index + link_count).map(|index| index % link_count).find_map(|link_index| {
             let link = self.links[link_index].as_mut();
             let link = link.filter(|link| !link.is_lent && !link.deferred_messages.is_empty())?;
             link.is_lent = true;
             Some(SendJob {
+                endpoint_index: self.endpoint_index,
                 link_index,
                 sender: link.connection.sender.replace_with_placeholder(),
                 messages: std::mem::take(&mut link.deferred_messages),
@@ -90,7 +87,7 @@ impl Endpoint {
     }
 
     /// Takes back a job of this endpoint. Its link may have closed since.
-    pub fn finish_send_job(&mut self, now: Timestamp, job: SendJob) {
+    pub(crate) fn finish_send_job(&mut self, now: Timestamp, job: SendJob) {
         job.send_results.into_iter().for_each(|result| self.context.counters.record_send(result));
         let link = self.links[job.link_index].as_mut();
         if let Some(link) = link.filter(|link| link.connection.sender.has_same_socket(&job.sender)) {

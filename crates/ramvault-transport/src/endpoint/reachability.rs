@@ -8,7 +8,7 @@ use ramvault_protocol::{NodeKey, Timestamp};
 
 use super::Endpoint;
 use crate::dialer::AddressHint;
-use crate::socket::{Carrier, connect_socket};
+use crate::socket::connect_socket;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// Exceeds `REQUEST_INTERVAL` and the longest handshake together.
@@ -75,13 +75,10 @@ impl Endpoint {
         }
         let mut tests = self.links.iter().flatten().filter_map(|link| link.dial_test.as_ref());
         let is_running = tests.any(|test| test.target.slot == target.slot);
-        let Some(dialer) = self.dialers.get_mut(target.slot.index()).filter(|_| !is_running) else { return };
-        // Either path is enough, because a dial bypasses a relay that fails.
-        dialer.is_dial_test_direct ^= true;
-        let carrier = match dialer.is_dial_test_direct {
-            true => connect_socket(&target.address).map(Carrier::Socket),
-            false => self.connect_carrier(target.slot, &target.address),
-        };
+        if is_running || target.slot.index() >= self.dialers.len() {
+            return;
+        }
+        let carrier = connect_socket(&target.address);
         self.context.counters.dial_count += 1;
         match carrier
             .and_then(|carrier| self.add_link(now, carrier, Some((target.slot, target.address.clone()))))

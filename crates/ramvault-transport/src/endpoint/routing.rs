@@ -41,12 +41,6 @@ impl Endpoint {
         self.get_slot_routes(slot).any(|route| route.address.as_ref() == Some(address))
     }
 
-    /// Like `has_session_at`, but a session that awaits its move to or from a stream does not count.
-    pub(super) fn has_current_session_at(&self, slot: Slot, address: &Address) -> bool {
-        let mut routes = self.get_slot_routes(slot).filter(|route| route.address.as_ref() == Some(address));
-        routes.any(|route| self.find_outdated_target(route.link_index).is_none())
-    }
-
     /// Returns the link to `destination`, or arranges a dial.
     pub(super) fn find_link(&mut self, now: Timestamp, destination: Destination) -> Option<usize> {
         let find_key =
@@ -133,8 +127,7 @@ impl Endpoint {
                 && let Some(address) = self.dialers[slot_index].start_attempt(now)
             {
                 self.context.counters.dial_count += 1;
-                self.dialers[slot_index].pending_connection = self
-                    .connect_carrier(slot, &address)
+                self.dialers[slot_index].pending_connection = crate::connect_socket(&address)
                     .and_then(|carrier| self.add_link(now, carrier, Some((slot, address))))
                     .inspect_err(|error| tracing::debug!(slot = slot.0, %error, "dial failed"))
                     .ok();
@@ -191,12 +184,10 @@ impl Endpoint {
             }
             return;
         }
-        let outdated_index = (self.routes.iter().filter(|route| route.key == key))
-            .map(|route| route.link_index)
-            .find(|other| self.find_outdated_target(*other).is_some());
-        let mut current_routes = self.routes.iter().filter(|route| Some(route.link_index) != outdated_index);
         if is_dialed
-            && current_routes
+            && self
+                .routes
+                .iter()
                 .any(|route| route.key == key && (route.is_dialed || self.has_higher_key_than(key)))
         {
             return self.close_link(now, index);
@@ -215,7 +206,6 @@ impl Endpoint {
         let expected_key = slot.and_then(|slot| self.dialers[slot.index()].expected_key);
         self.close_routes(now, |route| match route {
             _ if route.link_index == index => false,
-            _ if Some(route.link_index) == outdated_index => true,
             _ if route.key == key => !is_dialed && (!route.is_dialed || has_higher_key),
             // One dialed link per slot, and a second only while it leads to the expected member.
             _ => {
@@ -226,14 +216,7 @@ impl Endpoint {
             }
         });
         if let Some(slot) = slot {
-            self.handle_member_session(slot, key, address.clone(), is_dialed);
-            let Some(address) = address else { return };
-            let has_bypassed_relay = self.dialers[slot.index()].must_bypass_relay(&address);
-            self.dialers[slot.index()].clear_failed_streams(&address);
-            // The streams may have failed only because the member was down, so the relay gets one more attempt.
-            if let Some((slot, address)) = self.find_outdated_target(index).filter(|_| has_bypassed_relay) {
-                self.request_dial(slot, address);
-            }
+            self.handle_member_session(slot, key, address, is_dialed);
         }
     }
 
@@ -273,14 +256,8 @@ impl Endpoint {
     }
 
     pub(super) fn remove_route(&mut self, now: Timestamp, index: usize, link: &Link) {
-        if let Some((slot, ref address)) = link.dial_target {
-            let dialer = &mut self.dialers[slot.index()];
-            if dialer.pending_connection.take_if(|pending| *pending == index).is_some() {
-                match link.carrier.as_socket() {
-                    Some(_) => dialer.clear_failed_streams(address),
-                    None => dialer.record_failed_stream(address),
-                }
-            }
+        if let Some((slot, _)) = link.dial_target {
+            self.dialers[slot.index()].pending_connection.take_if(|pending| *pending == index);
             self.schedule_dial(slot);
         }
         let Some(position) = self.routes.iter().position(|route| route.link_index == index) else { return };
@@ -296,13 +273,14 @@ impl Endpoint {
 
     /// Tells the peer where this member's sessions lead. A client sends an empty list.
     pub(super) fn send_hints(&mut self, index: usize) {
-        let hints = self.routes.iter().filter(|_| self.listener.is_some()).filter_map(|route| {
-            Some(AddressHint {
-                slot: route.remote.slot?,
-                key: route.key,
-                address: route.remote.advertised_address.clone()?,
-            })
-        });
+        let hints =
+            self.routes.iter().filter(|_| self.context.node.get_slot().is_some()).filter_map(|route| {
+                Some(AddressHint {
+                    slot: route.remote.slot?,
+                    key: route.key,
+                    address: route.remote.advertised_address.clone()?,
+                })
+            });
         let hints: Vec<_> = hints.collect();
         self.get_link(index).connection.queue_hints(&hints);
         self.schedule_write(index);

@@ -15,15 +15,15 @@ fn drops_deferred_messages_beyond_the_limit() {
     let mut network = Network::start();
     let client = network.connect_client();
     let (now, destination) = (network.get_time(), Destination::Address(Slot(0)));
-    let endpoint = &mut network.get_node(client).endpoint;
+    let node = network.get_node(client);
     for id in 0..MAX_DEFERRED_MESSAGES + 10 {
         let message = Message { segment: Segment(id.into()), body: Body::GetRecord };
-        endpoint.defer_send(now, Transmit { destination, message });
+        node.defer_send(now, Transmit { destination, message });
     }
-    assert_eq!(endpoint.get_counters().dropped_count, 10);
-    for mut job in Vec::from_iter(std::iter::from_fn(|| endpoint.take_send_job(0))) {
+    assert_eq!(node.get_endpoint().get_counters().dropped_count, 10);
+    for mut job in Vec::from_iter(std::iter::from_fn(|| node.transport.take_send_job())) {
         job.run();
-        endpoint.finish_send_job(now, job);
+        node.transport.finish_send_job(now, job);
     }
     network.deliver_message(client, destination, 0, u32::MAX);
     let ids = network.get_node(0).received.iter().map(|&(_, id)| id).filter(|&id| id != u32::MAX);
@@ -36,7 +36,8 @@ fn closes_connections_beyond_the_limit_and_accepts_one_when_another_ends() {
     let mut network = Network::start();
     // The other founders would each take as many descriptors.
     (1..SLOT_COUNT).for_each(|index| network.kill_node(index));
-    let count_links = |network: &mut Network| network.get_node(0).endpoint.get_status().connection_count;
+    let count_links =
+        |network: &mut Network| network.get_node(0).get_endpoint().get_status().connection_count;
     network.wait_until(|network| count_links(network) == 0);
     let add_client = |network: &mut Network| {
         let addresses = network.addresses[..1].to_vec();
@@ -63,7 +64,7 @@ fn a_handshake_outlasts_a_flood_of_junk_and_of_another_nodes_hellos() {
     const MAX_UNAUTHENTICATED_LINKS: usize = 32;
     let mut network = Network::start();
     (1..SLOT_COUNT).for_each(|index| network.kill_node(index));
-    network.wait_until(|network| network.get_node(0).endpoint.get_status().connection_count == 0);
+    network.wait_until(|network| network.get_node(0).get_endpoint().get_status().connection_count == 0);
     let [own_hello, recorded_hello] = [(); 2].map(|()| {
         let node = LocalNode::client(&network.keys.credential_key);
         let initiator = Initiator::new(&node, &ArrayPolicy::new(&network.genesis), &[]);
@@ -102,16 +103,16 @@ fn answers_only_a_few_copies_of_a_replayed_hello() {
     let initiator = Initiator::new(&node, &ArrayPolicy::new(&network.genesis), &[]);
     let hello = initiator.get_hello();
     let copies = [&(hello.len() as u32).to_le_bytes(), hello].concat().repeat(128);
-    network.wait_until(|network| network.get_node(0).endpoint.get_status().connection_count == 0);
-    let initial = network.get_node(0).endpoint.get_status().counters;
+    network.wait_until(|network| network.get_node(0).get_endpoint().get_status().connection_count == 0);
+    let initial = network.get_node(0).get_endpoint().get_status().counters;
 
     let mut stream = TcpStream::connect(network.get_tcp_address(0)).unwrap();
     stream.write_all(&copies).unwrap();
     network.wait_until(|network| {
-        network.get_node(0).endpoint.get_counters().received_bytes
+        network.get_node(0).get_endpoint().get_counters().received_bytes
             >= initial.received_bytes + copies.len() as u64
     });
-    let answer_bytes = network.get_node(0).endpoint.get_counters().sent_bytes - initial.sent_bytes;
+    let answer_bytes = network.get_node(0).get_endpoint().get_counters().sent_bytes - initial.sent_bytes;
     assert!((1..=MAX_ANSWER_BYTES).contains(&answer_bytes), "a peer without a key got {answer_bytes} bytes");
 
     let addresses = network.addresses[..1].to_vec();

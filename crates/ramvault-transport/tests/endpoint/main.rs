@@ -3,8 +3,8 @@
 mod limits;
 mod network;
 mod next_release;
+mod proxy;
 mod reachability;
-mod relay;
 mod slow_peers;
 mod successors;
 
@@ -20,10 +20,10 @@ use ramvault_protocol::{Destination, Message, Segment, Slot, Transmit};
 use ramvault_transport::{Address, Refusal, SendJob};
 
 use crate::network::{Network, SLOT_COUNT, bind_loopback, bind_unix_socket};
-use crate::relay::Relay;
+use crate::proxy::Proxy;
 
 fn count_handshakes(network: &mut Network, index: usize) -> u64 {
-    network.get_node(index).endpoint.get_counters().handshake_count
+    network.get_node(index).get_endpoint().get_counters().handshake_count
 }
 
 #[test]
@@ -34,7 +34,7 @@ fn members_keep_one_connection_per_pair_while_idle() {
     network.advance_time(Duration::from_secs(60));
     assert_eq!(count_handshakes(&mut network, 0), handshake_count);
     for index in 0..SLOT_COUNT {
-        assert_eq!(network.get_node(index).endpoint.get_status().connection_count, SLOT_COUNT - 1);
+        assert_eq!(network.get_node(index).get_endpoint().get_status().connection_count, SLOT_COUNT - 1);
     }
 }
 
@@ -70,8 +70,8 @@ fn a_batch_costs_one_write_and_one_read() {
     network.advance_time(Duration::from_secs(4));
     let get_call_counts = |network: &mut Network| {
         (
-            network.get_node(client).endpoint.get_counters().write_call_count,
-            network.get_node(0).endpoint.get_counters().read_call_count,
+            network.get_node(client).get_endpoint().get_counters().write_call_count,
+            network.get_node(0).get_endpoint().get_counters().read_call_count,
         )
     };
     let (write_count, read_count) = get_call_counts(&mut network);
@@ -84,23 +84,23 @@ fn a_batch_costs_one_write_and_one_read() {
 
 #[test]
 fn damaged_frames_cost_no_handshake() {
-    let mut network = Network::start_behind(&Relay::new(0.05));
+    let mut network = Network::start_behind(&Proxy::new(0.05));
     let client = network.connect_client();
     for id in 0..500 {
         let slot = id as usize % SLOT_COUNT;
         network.deliver_message(client, Destination::Address(Slot(slot as u8)), slot, id);
     }
-    let counters = network.get_node(client).endpoint.get_counters();
+    let counters = network.get_node(client).get_endpoint().get_counters();
     assert_eq!((counters.handshake_count, counters.refusal_count), (SLOT_COUNT as u64, 0));
     let members: Vec<_> =
-        (0..SLOT_COUNT).map(|index| network.get_node(index).endpoint.get_counters()).collect();
+        (0..SLOT_COUNT).map(|index| network.get_node(index).get_endpoint().get_counters()).collect();
     assert!(members.iter().any(|counters| counters.tampered_count > 0 && counters.replayed_count > 0));
     assert!(members.iter().all(|counters| counters.refusal_count == 0));
 }
 
 #[test]
 fn delivers_each_message_at_most_once() {
-    let mut network = Network::start_behind(&Relay::new(0.05));
+    let mut network = Network::start_behind(&Proxy::new(0.05));
     let client = network.connect_client();
     for id in 0..2000 {
         network.send_message(client, Destination::Address(Slot(0)), id, 50);
@@ -114,12 +114,12 @@ fn delivers_each_message_at_most_once() {
 
 #[test]
 fn replaces_idle_black_holed_connections() {
-    let relay = Relay::new(0.0);
-    let mut network = Network::start_behind(&relay);
+    let proxy = Proxy::new(0.0);
+    let mut network = Network::start_behind(&proxy);
     let client = network.connect_client();
-    relay.black_hole_open_connections();
+    proxy.black_hole_open_connections();
     network.advance_time(Duration::from_secs(30));
-    assert!(network.get_node(client).endpoint.get_counters().dial_count >= 2 * SLOT_COUNT as u64);
+    assert!(network.get_node(client).get_endpoint().get_counters().dial_count >= 2 * SLOT_COUNT as u64);
     network.deliver_message(client, Destination::Address(Slot(3)), 3, 1);
     network.deliver_message(0, Destination::Address(Slot(4)), 4, 2);
     network.deliver_message(4, Destination::Address(Slot(0)), 0, 3);
@@ -127,19 +127,19 @@ fn replaces_idle_black_holed_connections() {
 
 #[test]
 fn replaces_a_black_holed_connection_with_traffic_before_its_keepalive() {
-    let relay = Relay::new(0.0);
-    let mut network = Network::start_behind(&relay);
+    let proxy = Proxy::new(0.0);
+    let mut network = Network::start_behind(&proxy);
     let client = network.connect_client();
     network.deliver_message(client, Destination::Address(Slot(0)), 0, 1);
     let client_key = network.get_node(client).key;
     network.deliver_message(0, Destination::Node(client_key), client, 2);
-    let dial_count = network.get_node(client).endpoint.get_counters().dial_count;
-    relay.black_hole_open_connections();
+    let dial_count = network.get_node(client).get_endpoint().get_counters().dial_count;
+    proxy.black_hole_open_connections();
     for _ in 0..16 {
         network.send_message(client, Destination::Address(Slot(0)), 3, 0);
         network.advance_time(Duration::from_millis(500));
     }
-    assert!(network.get_node(client).endpoint.get_counters().dial_count > dial_count);
+    assert!(network.get_node(client).get_endpoint().get_counters().dial_count > dial_count);
     network.deliver_message(client, Destination::Address(Slot(0)), 0, 4);
 }
 
@@ -152,20 +152,22 @@ fn a_restart_ends_the_backoff_of_peers_and_clients() {
     network.kill_node(2);
     network.advance_time(Duration::from_secs(60));
     assert_eq!(network.count_connected(client), SLOT_COUNT - 1);
-    let dial_count = network.get_node(0).endpoint.get_counters().dial_count;
+    let dial_count = network.get_node(0).get_endpoint().get_counters().dial_count;
     assert!(dial_count < 30, "{dial_count} dials in 60 s");
 
     let restarted = network.add_member(Slot(2), 1, bind_unix(2));
     network.advance_time(Duration::from_millis(1));
     let key = network.get_node(restarted).key;
-    assert!([0, 1, 3, 4, client].into_iter().all(|index| network.get_node(index).endpoint.has_session(key)));
+    assert!(
+        [0, 1, 3, 4, client].into_iter().all(|index| network.get_node(index).get_endpoint().has_session(key))
+    );
 }
 
 #[test]
 fn a_refused_connection_is_not_retried_early() {
     let mut network = Network::start();
     network.advance_time(Duration::from_secs(2));
-    let count_dials = |network: &mut Network| network.get_node(0).endpoint.get_counters().dial_count;
+    let count_dials = |network: &mut Network| network.get_node(0).get_endpoint().get_counters().dial_count;
     let initial_count = count_dials(&mut network);
     network.kill_node(2);
     network.advance_time(Duration::from_millis(400));
@@ -192,21 +194,21 @@ fn finds_members_from_one_address_and_after_a_move() {
 
 #[test]
 fn a_busy_client_asks_again_for_an_address_hint_that_was_dropped() {
-    let (mut network, relay) = (Network::start(), Relay::new(0.0));
+    let (mut network, proxy) = (Network::start(), Proxy::new(0.0));
     (1..SLOT_COUNT).for_each(|index| network.kill_node(index));
-    let addresses = vec![Some(relay.add_target(network.addresses[0].as_ref().unwrap()))];
+    let addresses = vec![Some(proxy.add_target(network.addresses[0].as_ref().unwrap()))];
     let client = network.add_node(LocalNode::client(&network.keys.credential_key), None, addresses);
     let client_destination = Destination::Node(network.get_node(client).key);
     network.deliver_message(0, client_destination, client, 0);
 
-    relay.is_dropping.store(true, Ordering::SeqCst);
+    proxy.is_dropping.store(true, Ordering::SeqCst);
     let moved = network.add_member(Slot(1), 1, bind_loopback());
     let key = network.get_node(moved).key;
-    network.wait_until(|network| network.get_node(0).endpoint.has_session(key));
+    network.wait_until(|network| network.get_node(0).get_endpoint().has_session(key));
     // This message follows the hint.
     network.send_message(0, client_destination, 0, 100_000);
-    network.wait_until(|_| relay.dropped_bytes.load(Ordering::SeqCst) > 100_000);
-    relay.is_dropping.store(false, Ordering::SeqCst);
+    network.wait_until(|_| proxy.dropped_bytes.load(Ordering::SeqCst) > 100_000);
+    proxy.is_dropping.store(false, Ordering::SeqCst);
     network.wait_until(|network| {
         // Each frame postpones the client's keepalive probe.
         network.send_message(0, client_destination, 1, 0);
@@ -255,7 +257,7 @@ fn a_refused_client_learns_the_cause() {
         network.addresses.clone(),
     );
     network.wait_until(|network| {
-        network.get_node(client).endpoint.get_last_refusal(Slot(4)) == Some(&Refusal::WrongCredential)
+        network.get_node(client).get_endpoint().get_last_refusal(Slot(4)) == Some(&Refusal::WrongCredential)
     });
 
     let actual = network.genesis.compute_id();
@@ -263,8 +265,9 @@ fn a_refused_client_learns_the_cause() {
     let expected = Refusal::WrongArray { expected: network.genesis.compute_id(), actual };
     let client =
         network.add_node(LocalNode::client(&network.keys.credential_key), None, network.addresses.clone());
-    network
-        .wait_until(|network| network.get_node(client).endpoint.get_last_refusal(Slot(0)) == Some(&expected));
+    network.wait_until(|network| {
+        network.get_node(client).get_endpoint().get_last_refusal(Slot(0)) == Some(&expected)
+    });
     assert_eq!(network.count_connected(client), 0);
 }
 
@@ -275,10 +278,12 @@ fn raising_min_release_disconnects_older_members() {
     let upgraded = network.add_member(Slot(0), 2, bind_loopback());
     network.wait_until(|network| network.count_connected(upgraded) == SLOT_COUNT - 1);
     let now = network.get_time();
-    network.get_node(upgraded).endpoint.raise_min_release(now, 2);
+    network.get_node(upgraded).get_endpoint().raise_min_release(now, 2);
     assert!(!network.send_message(upgraded, Destination::Address(Slot(1)), 1, 0));
     let expected = Refusal::RetiredRelease { release: 1, min_release: 2 };
-    network.wait_until(|network| network.get_node(1).endpoint.get_last_refusal(Slot(0)) == Some(&expected));
+    network.wait_until(|network| {
+        network.get_node(1).get_endpoint().get_last_refusal(Slot(0)) == Some(&expected)
+    });
     assert_eq!(network.count_connected(upgraded), 0);
 }
 
@@ -293,22 +298,22 @@ fn raising_min_member_version_disconnects_older_members_and_no_client() {
     let old_member = network.add_node(node, Some((listener, address)), addresses.clone());
     network.wait_until(|network| network.count_connected(old_member) == SLOT_COUNT - 1);
     let now = network.get_time();
-    network.get_node(1).endpoint.raise_min_member_version(now, 6);
+    network.get_node(1).get_endpoint().raise_min_member_version(now, 6);
     let expected = Refusal::UnsupportedVersion {
         offered,
         supported: VersionRange { min: 6, ..VersionRange::SUPPORTED },
     };
     network.wait_until(|network| {
-        network.get_node(old_member).endpoint.get_last_refusal(Slot(1)) == Some(&expected)
+        network.get_node(old_member).get_endpoint().get_last_refusal(Slot(1)) == Some(&expected)
     });
     let old_key = network.get_node(old_member).key;
-    assert!(!network.get_node(1).endpoint.has_session(old_key));
+    assert!(!network.get_node(1).get_endpoint().has_session(old_key));
     let old_client = network.add_node(
         LocalNode::client(&network.keys.credential_key).with_versions(offered),
         None,
         addresses,
     );
-    network.wait_until(|network| network.get_node(old_client).endpoint.is_connected(Slot(1)));
+    network.wait_until(|network| network.get_node(old_client).get_endpoint().is_connected(Slot(1)));
 }
 
 #[test]
@@ -316,10 +321,11 @@ fn refuses_malformed_frames() {
     let mut network = Network::start();
     for input in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[3, 0, 0, 0, 1, 2, 3].repeat(9), &[0; 36]] {
         let mut stream = TcpStream::connect(network.get_tcp_address(0)).unwrap();
-        let refusal_count = network.get_node(0).endpoint.get_counters().refusal_count;
+        let refusal_count = network.get_node(0).get_endpoint().get_counters().refusal_count;
         stream.write_all(input).unwrap();
-        network
-            .wait_until(|network| network.get_node(0).endpoint.get_counters().refusal_count > refusal_count);
+        network.wait_until(|network| {
+            network.get_node(0).get_endpoint().get_counters().refusal_count > refusal_count
+        });
         let mut response = Vec::new();
         stream.read_to_end(&mut response).unwrap();
         assert_eq!(decode_refusal(&response[4..][..response[0].into()]), Some(Refusal::MalformedFrame));
@@ -334,9 +340,9 @@ fn limits_unauthenticated_connections() {
     let address = network.get_tcp_address(0);
     let _streams: Vec<_> = (0..100).map(|_| TcpStream::connect(address).unwrap()).collect();
     network.connect_client();
-    assert!(network.get_node(0).endpoint.get_status().connection_count <= SLOT_COUNT + 32);
+    assert!(network.get_node(0).get_endpoint().get_status().connection_count <= SLOT_COUNT + 32);
     network.advance_time(Duration::from_secs(4));
-    assert_eq!(network.get_node(0).endpoint.get_status().connection_count, SLOT_COUNT);
+    assert_eq!(network.get_node(0).get_endpoint().get_status().connection_count, SLOT_COUNT);
 }
 
 #[test]
@@ -352,8 +358,8 @@ fn junk_without_a_session_is_not_counted_as_tampering() {
         stream
     };
     let _streams: Vec<_> = frames.chain([b"GET / HTTP/1.1\r\n\r\n".to_vec()]).map(send_junk).collect();
-    network.wait_until(|network| network.get_node(0).endpoint.get_counters().junk_count == 6);
-    let counters = network.get_node(0).endpoint.get_counters();
+    network.wait_until(|network| network.get_node(0).get_endpoint().get_counters().junk_count == 6);
+    let counters = network.get_node(0).get_endpoint().get_counters();
     assert_eq!((counters.tampered_count, counters.malformed_count), (0, 0));
 }
 
@@ -369,7 +375,7 @@ fn drops_whole_messages_at_a_full_queue() {
         assert!(sent_count < 200, "40 MB were queued");
         network.run_iteration();
     }
-    assert_eq!(network.get_node(client).endpoint.get_counters().dropped_count, 1);
+    assert_eq!(network.get_node(client).get_endpoint().get_counters().dropped_count, 1);
     network.get_node(0).is_paused = false;
     network.wait_until(|network| network.get_node(0).received.len() == sent_count as usize);
     assert!(network.get_node(0).received.iter().map(|(_, id)| *id).eq(0..sent_count));
@@ -400,15 +406,15 @@ fn send_jobs_keep_the_order_and_survive_a_closed_link() {
     let defer_message = |network: &mut Network, slot, id| {
         let message = Message { segment: Segment(id), body: Body::GetRecord };
         let transmit = Transmit { destination: Destination::Address(Slot(slot)), message };
-        network.get_node(client).endpoint.defer_send(now, transmit);
+        network.get_node(client).defer_send(now, transmit);
     };
     let take_jobs = |network: &mut Network| {
-        std::iter::from_fn(|| network.get_node(client).endpoint.take_send_job(0)).collect::<Vec<_>>()
+        std::iter::from_fn(|| network.get_node(client).transport.take_send_job()).collect::<Vec<_>>()
     };
     let finish_jobs = |network: &mut Network, jobs: Vec<SendJob>| {
         for mut job in jobs {
             job.run();
-            network.get_node(client).endpoint.finish_send_job(now, job);
+            network.get_node(client).transport.finish_send_job(now, job);
         }
     };
     defer_message(&mut network, 1, 0);
@@ -420,7 +426,7 @@ fn send_jobs_keep_the_order_and_survive_a_closed_link() {
     assert!(network.send_message(client, Destination::Address(Slot(1)), 1, 0));
     assert!(take_jobs(&mut network).is_empty());
     network.kill_node(2);
-    network.wait_until(|network| !network.get_node(client).endpoint.is_connected(Slot(2)));
+    network.wait_until(|network| !network.get_node(client).get_endpoint().is_connected(Slot(2)));
     finish_jobs(&mut network, jobs);
     let jobs = take_jobs(&mut network);
     finish_jobs(&mut network, jobs);
@@ -434,7 +440,7 @@ fn a_session_stays_open_while_its_probes_wait_behind_a_slow_frame() {
     let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let addresses = vec![Some(proxy.local_addr().unwrap().into())];
     let client = network.add_node(LocalNode::client(&network.keys.credential_key), None, addresses);
-    network.wait_until(|network| network.get_node(client).endpoint.get_counters().dial_count > 0);
+    network.wait_until(|network| network.get_node(client).get_endpoint().get_counters().dial_count > 0);
     let sockets = [proxy.accept().unwrap().0, TcpStream::connect(network.get_tcp_address(0)).unwrap()];
     for socket in &sockets {
         socket.set_nonblocking(true).unwrap();
@@ -458,7 +464,7 @@ fn a_session_stays_open_while_its_probes_wait_behind_a_slow_frame() {
     network.wait_until(|network| {
         network.send_message(client, Destination::Address(Slot(0)), 2, 0);
         forward_bytes(network);
-        assert!(network.get_node(client).endpoint.is_connected(Slot(0)), "the session was closed");
+        assert!(network.get_node(client).get_endpoint().is_connected(Slot(0)), "the session was closed");
         network.get_node(0).received.iter().any(|&(_, id)| id == 1)
     });
 }

@@ -1,4 +1,4 @@
-//! Runs the endpoints of one (4, 1) array on one `Poll`, with a clock that tests can advance.
+//! Runs the endpoints of one (4, 1) array on one thread, with a clock that tests can advance.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -6,24 +6,38 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
-use ramvault_channel::LocalNode;
 use ramvault_channel::testing::TestKeys;
+use ramvault_channel::{BootKey, LocalNode};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
     Destination, Genesis, Message, NodeKey, SectorIndex, Segment, Slot, Timestamp, Transmit,
 };
-use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
+use ramvault_transport::{
+    Address, EndpointEvent, EndpointId, EndpointMut, EndpointSetup, Listener, MemberEndpoint, Transport,
+};
 
-use crate::relay::Relay;
+use crate::proxy::Proxy;
 
 pub const SLOT_COUNT: usize = 5;
 
 pub struct Node {
-    pub endpoint: Endpoint,
+    pub transport: Transport,
+    pub id: EndpointId,
+    poll: Poll,
     pub key: NodeKey,
     /// The sender and id of each received message.
     pub received: Vec<(NodeKey, u32)>,
     pub is_paused: bool,
+}
+
+impl Node {
+    pub fn get_endpoint(&mut self) -> EndpointMut<'_> {
+        self.transport.get_endpoint_mut(self.id)
+    }
+
+    pub fn defer_send(&mut self, now: Timestamp, transmit: Transmit) {
+        self.transport.defer_send(now, self.id, transmit);
+    }
 }
 
 pub struct Network {
@@ -32,7 +46,6 @@ pub struct Network {
     /// The advertised addresses of the founders, which are nodes `0..SLOT_COUNT`.
     pub addresses: Vec<Option<Address>>,
     nodes: Vec<Option<Node>>,
-    poll: Poll,
     origin: Instant,
     skipped_time: Duration,
     frozen_time: Option<Timestamp>,
@@ -51,8 +64,8 @@ impl Network {
         Self::start_with(|_| bind_loopback(), Address::clone)
     }
 
-    pub fn start_behind(relay: &Arc<Relay>) -> Self {
-        Self::start_with(|_| bind_loopback(), |address| relay.add_target(address))
+    pub fn start_behind(proxy: &Arc<Proxy>) -> Self {
+        Self::start_with(|_| bind_loopback(), |address| proxy.add_target(address))
     }
 
     /// Returns once all founders are connected. `advertise` maps a listen address to the advertised one.
@@ -70,7 +83,6 @@ impl Network {
             genesis,
             addresses: addresses.clone(),
             nodes: Vec::new(),
-            poll: Poll::new().unwrap(),
             origin: Instant::now(),
             skipped_time: Duration::ZERO,
             frozen_time: None,
@@ -90,19 +102,21 @@ impl Network {
         listener: Option<(Listener, Address)>,
         addresses: Vec<Option<Address>>,
     ) -> usize {
-        let (key, endpoint_index) = (node.get_key(), self.nodes.len());
-        let registry = Arc::new(self.poll.registry().try_clone().unwrap());
-        let setup = EndpointSetup {
-            node: Arc::new(node),
-            genesis: &self.genesis,
-            addresses,
-            listener,
-            registry,
-            endpoint_index,
+        let (key, poll) = (node.get_key(), Poll::new().unwrap());
+        let registry = Arc::new(poll.registry().try_clone().unwrap());
+        let (mut transport, member) = match listener {
+            None => (Transport::for_client(registry, node.into()), None),
+            Some((listener, advertised_address)) => {
+                let mut transport = Transport::for_enclave(registry, BootKey::generate().into());
+                transport.add_listener(listener).unwrap();
+                transport.set_versions(node.get_versions());
+                let (key, slot, evidence) = node.into_member_parts();
+                (transport, Some(MemberEndpoint { key, slot, advertised_address, evidence: Some(evidence) }))
+            }
         };
-        let endpoint = Endpoint::new(setup).unwrap();
-        self.nodes.push(Some(Node { endpoint, key, received: Vec::new(), is_paused: false }));
-        endpoint_index
+        let id = transport.add_endpoint(EndpointSetup { genesis: &self.genesis, addresses, member }).unwrap();
+        self.nodes.push(Some(Node { transport, id, poll, key, received: Vec::new(), is_paused: false }));
+        self.nodes.len() - 1
     }
 
     pub fn add_member(&mut self, slot: Slot, release: u32, listener: Listener) -> usize {
@@ -143,7 +157,7 @@ impl Network {
     }
 
     pub fn count_connected(&mut self, index: usize) -> usize {
-        self.get_node(index).endpoint.get_status().slots.iter().filter(|slot| slot.is_connected).count()
+        self.get_node(index).get_endpoint().get_status().slots.iter().filter(|slot| slot.is_connected).count()
     }
 
     /// Sends a message of about `padding_bytes` that carries `id`.
@@ -156,7 +170,7 @@ impl Network {
     ) -> bool {
         let body = Body::RepairHint { sectors: vec![SectorIndex(u32::MAX); padding_bytes / 5] };
         let (now, message) = (self.get_time(), Message { segment: Segment(id.into()), body });
-        self.get_node(from).endpoint.send(now, &Transmit { destination, message })
+        self.get_node(from).get_endpoint().send(now, &Transmit { destination, message })
     }
 
     /// Retransmits a message until node `to` has it.
@@ -171,21 +185,25 @@ impl Network {
     /// Returns whether any node had input.
     pub fn run_iteration(&mut self) -> bool {
         let mut events = Events::with_capacity(256);
-        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
-        for event in &events {
-            if let Some(node) = &mut self.nodes[Endpoint::get_endpoint_index(event.token())] {
-                node.endpoint.handle_event(event);
-            }
+        let mut has_input = false;
+        for node in self.nodes.iter_mut().flatten() {
+            node.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            events.iter().for_each(|event| node.transport.handle_event(event));
+            has_input |= !events.is_empty();
         }
-        let (now, has_input) = (self.get_time(), !events.is_empty() || self.has_unread_input());
+        has_input |= self.has_unread_input();
+        if !has_input {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let now = self.get_time();
         for node in self.nodes.iter_mut().flatten().filter(|node| !node.is_paused) {
-            while let Some(event) = node.endpoint.poll_event(now) {
+            while let Some((_, event)) = node.transport.poll_event(now) {
                 if let EndpointEvent::Message { from, message } = event {
                     node.received.push((from.key(), message.segment.0.try_into().unwrap()));
                 }
             }
-            node.endpoint.handle_timeout(now);
-            node.endpoint.flush(now);
+            node.transport.handle_timeout(now);
+            node.transport.flush(now);
         }
         has_input
     }
@@ -212,6 +230,6 @@ impl Network {
         self.nodes
             .iter()
             .flatten()
-            .any(|node| !node.is_paused && node.endpoint.poll_timeout() == Some(Duration::ZERO))
+            .any(|node| !node.is_paused && node.transport.poll_timeout() == Some(Duration::ZERO))
     }
 }

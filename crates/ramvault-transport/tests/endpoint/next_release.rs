@@ -39,7 +39,7 @@ fn a_peer_with_a_newer_version_keeps_its_session_after_unknown_content() {
     network.wait_until(|network| !network.get_node(0).received.is_empty());
     let member = network.get_node(0);
     assert_eq!(member.received, [(node.get_key(), 7)]);
-    let counters = member.endpoint.get_counters();
+    let counters = member.get_endpoint().get_counters();
     assert_eq!((counters.malformed_count, counters.tampered_count), (2, 0));
-    assert!(member.endpoint.has_session(node.get_key()));
+    assert!(member.get_endpoint().has_session(node.get_key()));
 }

@@ -16,7 +16,7 @@ fn add_successor(network: &mut Network, address_index: Option<usize>) -> usize {
     let successor =
         network.add_node(network.keys.create_member(Slot(0), 1), Some((listener, address)), vec![]);
     let (key, incumbent_address) = (network.get_node(0).key, network.addresses[0].clone());
-    network.get_node(successor).endpoint.set_incumbent_address(incumbent_address);
+    network.get_node(successor).get_endpoint().set_incumbent_address(incumbent_address);
     network.deliver_message(successor, ramvault_protocol::Destination::Member(Slot(0), key), 0, 1);
     successor
 }
@@ -24,7 +24,7 @@ fn add_successor(network: &mut Network, address_index: Option<usize>) -> usize {
 fn is_unreachable(network: &mut Network, client: usize, successor: usize) -> bool {
     let (now, client, key) =
         (network.get_time(), network.get_node(client).key, network.get_node(successor).key);
-    network.get_node(0).endpoint.is_unreachable_for_client(now, client, key)
+    network.get_node(0).get_endpoint().is_unreachable_for_client(now, client, key)
 }
 
 fn assert_stays_unreachable(network: &mut Network, client: usize, successor: usize) {
@@ -43,8 +43,8 @@ fn a_successor_is_reachable_only_while_it_answers_the_client() {
     network.get_node(successor).is_paused = false;
     network.wait_until(|network| !is_unreachable(network, client, successor));
     // The test leaves no session, and replaces none.
-    assert_eq!(network.get_node(successor).endpoint.get_status().client_count, 0);
-    assert_eq!(network.get_node(client).endpoint.get_counters().handshake_count, SLOT_COUNT as u64);
+    assert_eq!(network.get_node(successor).get_endpoint().get_status().client_count, 0);
+    assert_eq!(network.get_node(client).get_endpoint().get_counters().handshake_count, SLOT_COUNT as u64);
 
     network.get_node(successor).is_paused = true;
     network.advance_time(Duration::from_secs(6));

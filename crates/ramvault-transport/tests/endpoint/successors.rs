@@ -18,7 +18,7 @@ fn a_member_redials_an_incumbent_despite_a_session_with_its_successor() {
     let successor =
         network.add_node(network.keys.create_member(Slot(1), 2), Some(listener), network.addresses.clone());
     let successor_key = network.get_node(successor).key;
-    network.wait_until(|network| network.get_node(0).endpoint.has_session(successor_key));
+    network.wait_until(|network| network.get_node(0).get_endpoint().has_session(successor_key));
     network.advance_time(Duration::from_secs(10));
 
     // Without addresses it does not dial, like an incumbent that has a session with the successor of slot 0.
@@ -30,7 +30,7 @@ fn a_member_redials_an_incumbent_despite_a_session_with_its_successor() {
         network.advance_time(Duration::from_millis(500));
     }
     assert!(!network.get_node(incumbent).received.is_empty(), "no message reached the incumbent within 15 s");
-    assert!(network.get_node(0).endpoint.has_session(successor_key));
+    assert!(network.get_node(0).get_endpoint().has_session(successor_key));
 }
 
 #[test]
@@ -45,13 +45,13 @@ fn messages_to_an_exited_enclave_cause_few_dials_of_its_replacement() {
     network.advance_time(Duration::from_secs(1));
     let replacement_key = network.get_node(replacement).key;
     let count_dials = |network: &mut Network| -> u64 {
-        (1..SLOT_COUNT).map(|index| network.get_node(index).endpoint.get_counters().dial_count).sum()
+        (1..SLOT_COUNT).map(|index| network.get_node(index).get_endpoint().get_counters().dial_count).sum()
     };
     let (initial_count, start_time) = (count_dials(&mut network), network.get_time());
     for id in 0..100 {
         for index in 1..SLOT_COUNT {
             network.send_message(index, Destination::Member(Slot(0), exited_key), id, 0);
-            assert!(network.get_node(index).endpoint.has_session(replacement_key));
+            assert!(network.get_node(index).get_endpoint().has_session(replacement_key));
         }
         network.advance_time(Duration::from_millis(100));
         let max_count = (network.get_time() - start_time).as_secs() / 2 * (SLOT_COUNT as u64 - 1);

@@ -1,14 +1,14 @@
 //! One array's writer, joined to its sockets.
 
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayWriter, Peer, Slot, Timestamp};
-use ramvault_transport::{Endpoint, EndpointEvent};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayWriter, EncodedEntry, Peer, Slot, Timestamp};
+use ramvault_transport::{EndpointEvent, EndpointId, EndpointRef, Transport};
 
-use super::senders::{FinishedJob, Job, JobSender};
+use super::senders::{Job, JobSender};
 use crate::ConnectionFailures;
 
 /// From this many sectors, encoding an entry or sealing a message takes longer than waking a sender thread.
-const MIN_JOB_SECTORS: usize = 16;
+pub(super) const MIN_JOB_SECTORS: usize = 16;
 
 /// One array's sessions.
 #[derive(Clone, Default)]
@@ -42,20 +42,18 @@ pub(super) struct ArrayConnection {
     pub index: usize,
     /// When this array next needs an iteration. Zero after any input.
     pub deadline: Timestamp,
-    next_link_index: usize,
     slot_count: u8,
     writer: ArrayWriter,
-    endpoint: Endpoint,
+    endpoint: EndpointId,
     have_links_changed: bool,
     has_written: bool,
 }
 
 impl ArrayConnection {
-    pub fn new(index: usize, slot_count: usize, writer: ArrayWriter, endpoint: Endpoint) -> Self {
+    pub fn new(index: usize, slot_count: usize, writer: ArrayWriter, endpoint: EndpointId) -> Self {
         Self {
             index,
             deadline: Timestamp::ZERO,
-            next_link_index: 0,
             slot_count: slot_count as u8,
             writer,
             endpoint,
@@ -64,62 +62,58 @@ impl ArrayConnection {
         }
     }
 
-    pub fn handle_readiness(&mut self, event: &mio::event::Event) {
-        self.endpoint.handle_event(event);
-        self.deadline = Timestamp::ZERO;
-    }
-
     pub fn handle_command(&mut self, now: Timestamp, command: ArrayCommand) {
         self.has_written |= matches!(command, ArrayCommand::Write { .. });
         self.writer.handle_command(now, command);
         self.deadline = Timestamp::ZERO;
     }
 
-    pub fn finish_job(&mut self, now: Timestamp, job: FinishedJob) {
-        match job {
-            FinishedJob::Encode(entry) => self.writer.handle_encoded_entry(entry),
-            FinishedJob::Send(job) => self.endpoint.finish_send_job(now, job),
-        }
+    pub fn handle_encoded_entry(&mut self, entry: EncodedEntry) {
+        self.writer.handle_encoded_entry(entry);
         self.deadline = Timestamp::ZERO;
     }
 
-    /// Reads from the sockets.
-    pub fn receive(&mut self, now: Timestamp, reports: &mut Reports) {
-        while let Some(event) = self.endpoint.poll_event(now) {
-            self.have_links_changed |= !matches!(event, EndpointEvent::Message { .. });
-            match event {
-                EndpointEvent::Message { from, message } => {
-                    if let (Peer::Member(enclave), Body::Blank) = (from, &message.body)
-                        && let Some(slot) = self.endpoint.find_assigned_slot(enclave.key)
-                    {
-                        self.writer.record_assigned_slot(enclave.key, slot);
-                    }
-                    self.writer.handle_message(now, from, message);
+    pub fn handle_event(&mut self, now: Timestamp, transport: &Transport, event: EndpointEvent) {
+        self.deadline = Timestamp::ZERO;
+        self.have_links_changed |= !matches!(event, EndpointEvent::Message { .. });
+        match event {
+            EndpointEvent::Message { from, message } => {
+                if let (Peer::Member(enclave), Body::Blank) = (from, &message.body)
+                    && let Some(slot) = transport.get_endpoint(self.endpoint).find_assigned_slot(enclave.key)
+                {
+                    self.writer.record_assigned_slot(enclave.key, slot);
                 }
-                EndpointEvent::Connected(slot) => self.writer.handle_connect(now, slot),
-                EndpointEvent::Disconnected(slot) => self.writer.handle_disconnect(now, slot),
-                EndpointEvent::Refused { .. } => {}
+                self.writer.handle_message(now, from, message);
             }
+            EndpointEvent::Connected(slot) => self.writer.handle_connect(now, slot),
+            EndpointEvent::Disconnected(slot) => self.writer.handle_disconnect(now, slot),
+            EndpointEvent::Refused { .. } => {}
         }
-        self.endpoint.raise_min_release(now, self.writer.record().min_release);
-        self.endpoint.handle_timeout(now);
-        reports.links.extend(self.take_changed_links().map(|links| (self.index, links)));
+    }
+
+    /// Call after an iteration's events.
+    pub fn finish_receive(&mut self, now: Timestamp, transport: &mut Transport, reports: &mut Reports) {
+        transport.get_endpoint_mut(self.endpoint).raise_min_release(now, self.writer.record().min_release);
+        let links = self.take_changed_links(&transport.get_endpoint(self.endpoint));
+        reports.links.extend(links.map(|links| (self.index, links)));
         self.collect_events(reports);
     }
 
-    /// Runs the timers, group-commits the queued commands, writes to the sockets, and sets the next deadline.
-    pub fn send(&mut self, now: Timestamp, reports: &mut Reports) {
+    /// Runs the timers, group-commits the queued commands, queues the messages, and sets the next deadline.
+    pub fn send(&mut self, now: Timestamp, transport: &mut Transport, reports: &mut Reports) {
         self.writer.flush(now);
-        while let Some(transmit) = self.writer.poll_transmit() {
-            self.endpoint.send(now, &transmit);
-        }
-        self.finish_send(now, reports);
+        self.queue_messages(now, transport);
+        self.finish_send(reports);
     }
 
-    /// Like `send`, for a thread that callers wait for. It leaves large jobs to `senders`, and writes to at most
-    /// one member's socket itself, because each write can take tens of microseconds to wake that member. It writes
-    /// to all relays (`journal/relay.md`).
-    pub fn send_in_steps(&mut self, now: Timestamp, senders: Option<&JobSender>, reports: &mut Reports) {
+    /// Like `send`, for a thread that callers wait for. It leaves large entries to `senders`, and the messages to jobs.
+    pub fn defer_send(
+        &mut self,
+        now: Timestamp,
+        transport: &mut Transport,
+        senders: Option<&JobSender>,
+        reports: &mut Reports,
+    ) {
         // A send to the queue fails only after every sender thread has panicked, which stops the volume.
         self.writer.flush_with_encoder(now, |job| match senders {
             Some(senders) if job.get_sector_count() >= MIN_JOB_SECTORS => {
@@ -129,38 +123,20 @@ impl ArrayConnection {
             _ => Some(job.run()),
         });
         while let Some(transmit) = self.writer.poll_transmit() {
-            self.endpoint.defer_send(now, transmit);
+            transport.defer_send(now, self.endpoint, transmit);
         }
-        let has_written = self.run_next_job(now, senders);
-        self.finish_send(now, reports);
-        if has_written {
-            self.deadline = Timestamp::ZERO;
+        self.finish_send(reports);
+    }
+
+    fn queue_messages(&mut self, now: Timestamp, transport: &mut Transport) {
+        while let Some(transmit) = self.writer.poll_transmit() {
+            transport.get_endpoint_mut(self.endpoint).send(now, &transmit);
         }
     }
 
-    /// Visits the links in turn. Returns true after a write to a member's socket, and false if no job is left.
-    fn run_next_job(&mut self, now: Timestamp, senders: Option<&JobSender>) -> bool {
-        while let Some(mut job) = self.endpoint.take_send_job(self.next_link_index) {
-            self.next_link_index = job.get_link_index() + 1;
-            if let Some(senders) = senders.filter(|_| job.count_sectors() >= MIN_JOB_SECTORS) {
-                let _ = senders.send(Job::Send(job));
-            } else {
-                let is_relayed = job.is_relayed();
-                job.run();
-                self.endpoint.finish_send_job(now, job);
-                if !is_relayed {
-                    return true;
-                }
-            }
-        }
-        false
-    }
-
-    fn finish_send(&mut self, now: Timestamp, reports: &mut Reports) {
-        self.endpoint.flush(now);
+    fn finish_send(&mut self, reports: &mut Reports) {
         self.collect_events(reports);
-        let deadlines = [self.writer.poll_timeout(), self.endpoint.poll_timeout()];
-        self.deadline = deadlines.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
+        self.deadline = self.writer.poll_timeout().unwrap_or(Timestamp::MAX);
     }
 
     fn collect_events(&mut self, reports: &mut Reports) {
@@ -169,28 +145,24 @@ impl ArrayConnection {
             .extend(std::iter::from_fn(|| self.writer.poll_event()).map(|event| (self.index, event)));
     }
 
-    fn take_changed_links(&mut self) -> Option<ArrayLinks> {
+    fn take_changed_links(&mut self, endpoint: &EndpointRef<'_>) -> Option<ArrayLinks> {
         if !std::mem::take(&mut self.have_links_changed) {
             return None;
         }
         let slots = (0..self.slot_count).map(Slot);
-        let failures: ConnectionFailures = (slots.filter(|&slot| !self.endpoint.is_connected(slot)))
-            .map(|slot| (slot.index(), self.endpoint.get_last_refusal(slot).cloned()))
+        let failures: ConnectionFailures = (slots.filter(|&slot| !endpoint.is_connected(slot)))
+            .map(|slot| (slot.index(), endpoint.get_last_refusal(slot).cloned()))
             .collect();
         Some(ArrayLinks { connected_count: usize::from(self.slot_count) - failures.iter().count(), failures })
     }
 
     /// Sends the final `commit`, without which the last entries stay provisional until a seal, and the detach notice.
-    pub fn send_final_commit(&mut self, now: Timestamp) {
+    pub fn send_final_commit(&mut self, now: Timestamp, transport: &mut Transport) {
         if self.has_written {
             self.writer.handle_command(now, ArrayCommand::Confirm { token: u64::MAX });
             self.writer.flush(now);
         }
         self.writer.announce_detach();
-        while let Some(transmit) = self.writer.poll_transmit() {
-            self.endpoint.send(now, &transmit);
-        }
-        self.finish_send(now, &mut Reports::default());
-        while self.run_next_job(now, None) {}
+        self.queue_messages(now, transport);
     }
 }

@@ -113,7 +113,7 @@ impl Arrays for Network {
         for output in self.received_outputs.drain(..) {
             match output {
                 ThreadOutput::Reports(other) => reports.append(other),
-                ThreadOutput::Job(job) => self.group.arrays[0].finish_job(now, job),
+                ThreadOutput::Job(job) => self.group.finish_job(now, job),
                 ThreadOutput::Panic(panic) => resume_unwind(panic),
             }
         }
@@ -138,9 +138,7 @@ impl Arrays for Network {
             // The send fails only after a panic, which `receive` reports.
             let _ = home.inputs.send(HomeInput::Commands(mem::take(&mut home.queued_commands)));
         }
-        for cache in self.group.iter_due_arrays(now) {
-            cache.send_in_steps(now, self.senders.as_ref(), reports);
-        }
+        self.group.send_in_steps(now, self.senders.as_ref(), reports);
     }
 
     fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery> {

@@ -8,8 +8,7 @@ use futures_channel::oneshot;
 use ramvault_channel::{LocalNode, generate_random_bytes};
 use ramvault_protocol::volume::{VolumeConfig, VolumeLayout, VolumeState};
 use ramvault_protocol::{ArrayWriter, Timestamp, WriterSetup};
-use ramvault_relay::RelayDialer;
-use ramvault_transport::{Endpoint, EndpointSetup, Priority};
+use ramvault_transport::EndpointSetup;
 
 use super::array::ArrayConnection;
 use super::call::Request;
@@ -46,33 +45,22 @@ impl Driver {
         let home_count = layout.home_count();
         let home_thread_count = options.get_home_thread_count(home_count);
         let socket_count: usize = addresses.iter_arrays().map(Vec::len).sum();
-        let relays = if options.relay_interval.is_some() { &addresses.relays[..] } else { &[] };
-        // A socket for each relay, an eventfd for each array, and an epoll instance with its clone.
-        let relay_descriptor_count =
-            if relays.is_empty() { 0 } else { relays.len() + layout.array_count() + 2 };
-        reserve_descriptors(
-            socket_count + relay_descriptor_count + DESCRIPTORS_PER_THREAD * (home_thread_count + 1),
-        )?;
+        reserve_descriptors(socket_count + DESCRIPTORS_PER_THREAD * (home_thread_count + 1))?;
 
         let convert_error = |error: io::Error| Error::System(format!("cannot start an I/O thread: {error}"));
-        let relay_dialer = (!relays.is_empty()).then(|| RelayDialer::start(relays));
-        let relay_dialer = relay_dialer.transpose().map_err(convert_error)?;
-        let mut volume_group = ArrayGroup::new().map_err(convert_error)?;
-        let home_groups = (0..home_thread_count).map(|_| ArrayGroup::new());
+        let node = Arc::new(LocalNode::client(&credential.credential_key));
+        let mut volume_group = ArrayGroup::new(Arc::clone(&node)).map_err(convert_error)?;
+        let home_groups = (0..home_thread_count).map(|_| ArrayGroup::new(Arc::clone(&node)));
         let mut home_groups: Vec<_> = home_groups.collect::<io::Result<_>>().map_err(convert_error)?;
 
-        let node = Arc::new(LocalNode::client(&credential.credential_key));
         for (array, (genesis, addresses)) in credential.iter_arrays().zip(addresses.iter_arrays()).enumerate()
         {
             let is_home = array < home_count;
             let group = if is_home { &mut home_groups[array % home_thread_count] } else { &mut volume_group };
-            let endpoint = Endpoint::new(EndpointSetup {
-                node: Arc::clone(&node),
+            let endpoint = group.transport.add_endpoint(EndpointSetup {
                 genesis,
                 addresses: addresses.iter().cloned().map(Some).collect(),
-                listener: None,
-                registry: Arc::clone(&group.registry),
-                endpoint_index: group.arrays.len(),
+                member: None,
             });
             let setup = WriterSetup {
                 genesis: genesis.clone(),
@@ -82,11 +70,7 @@ impl Driver {
                 config: options.create_writer_config(is_home),
             };
             let writer = ArrayWriter::new(setup, Timestamp::ZERO);
-            let mut endpoint = endpoint.map_err(convert_error)?;
-            if let Some(dialer) = &relay_dialer {
-                let priority = if is_home { Priority::Background } else { Priority::Commit };
-                endpoint.set_stream_dialer(dialer.clone(), priority).map_err(convert_error)?;
-            }
+            let endpoint = endpoint.map_err(convert_error)?;
             group.arrays.push(ArrayConnection::new(array, addresses.len(), writer, endpoint));
         }
 
@@ -95,16 +79,12 @@ impl Driver {
         let polling_duration = if options.polling { POLLING_DURATION } else { Duration::ZERO };
         let io_cpus = options.tuning.io_thread_cpus.clone();
         let mut network = Network::new(volume_group, home_count, driver.clock_origin, io_cpus);
-        // A send to a relay wakes no member, so a handoff to a sender thread costs more than it saves.
-        let sender_thread_count = if relays.is_empty() { options.sender_thread_count } else { 0 };
-        network.start_sender_threads(sender_thread_count).map_err(convert_error)?;
+        network.start_sender_threads(options.sender_thread_count).map_err(convert_error)?;
         for group in home_groups {
             network.start_home_thread(group).map_err(convert_error)?;
         }
 
-        let config =
-            VolumeConfig { arrays_share_connections: !relays.is_empty(), ..options.create_volume_config() };
-        let volume = create_state(layout, config, Timestamp::ZERO);
+        let volume = create_state(layout, options.create_volume_config(), Timestamp::ZERO);
         let (owner, attach_receiver) = Owner::new(Arc::clone(&driver), volume, polling_duration);
         let cpus = options.tuning.volume_thread_cpus.clone();
         let run_thread = move || {

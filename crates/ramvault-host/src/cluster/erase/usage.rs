@@ -172,7 +172,7 @@ impl Usage {
     }
 }
 
-/// The end of a session proves nothing, because a relay or a timeout also ends that of a running signer.
+/// The end of a session proves nothing, because a proxy or a timeout also ends that of a running signer.
 fn is_unused(report: &MemberReport) -> bool {
     let is_inactive =
         report.lifecycle.as_ref().is_some_and(|lifecycle| lifecycle.state != LifecycleState::Active);

@@ -111,7 +111,7 @@ impl OwnHost for Service {
             boot_id: Some(self.boot_id.clone()),
             drained_peers: self.get_drained_peers(),
             capabilities: Capabilities,
-            relay_port: self.relay.get_port(),
+            relay_port: None,
             slots,
             unreachable_addresses,
         }
@@ -195,7 +195,7 @@ impl Service {
     fn list_blocked_standbys(&self, layout: &Layout) -> Vec<SocketAddr> {
         let standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
         let is_blocked = |address: &SocketAddr| {
-            PortReservation::reserve_address(SocketAddr::new(self.relay.ip, address.port())).is_err()
+            PortReservation::reserve_address(SocketAddr::new(self.ip, address.port())).is_err()
                 && !self.supervisor.has_slot_at(address.port())
         };
         standbys.map(|(_, standby)| standby.address).filter(is_blocked).collect()

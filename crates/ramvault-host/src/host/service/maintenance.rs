@@ -53,20 +53,12 @@ impl Service {
     /// Fails unless a daemon with `config` can listen once this one has closed its ports.
     fn check_listen_addresses(&self, config: &HostConfig) -> Result<()> {
         let get_port = |address: &String| address.rsplit_once(':')?.1.parse().ok();
-        let own_ports = [
-            get_port(&self.config.address),
-            self.config.metrics_address.as_ref().and_then(get_port),
-            self.config.relay_port,
-        ];
+        let own_ports =
+            [get_port(&self.config.address), self.config.metrics_address.as_ref().and_then(get_port)];
         config.resolve_advertised_ip()?;
         let control_address = choose_listen_address(&self.directory, config)?;
-        let relay_address =
-            config.relay_port.map(|port| SocketAddr::new(control_address.ip(), port).to_string());
         let mut used_addresses = Vec::new();
-        for address in [Some(control_address.to_string()), config.metrics_address.clone(), relay_address]
-            .iter()
-            .flatten()
-        {
+        for address in [Some(control_address.to_string()), config.metrics_address.clone()].iter().flatten() {
             let bind_address = |address: SocketAddr| {
                 let overlaps = |other: &SocketAddr| {
                     other.port() == address.port()

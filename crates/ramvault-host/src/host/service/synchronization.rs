@@ -150,7 +150,6 @@ impl Service {
         self.acceptor.lock().advance_generation(layout.generation);
         *self.creation.lock() = Creation::default();
         self.apply_activations(&layout);
-        self.bind_relay(&layout);
         self.reserve_memory(&layout);
         tracing::info!(generation = layout.generation, "layout applied");
         *self.layout.lock() = Some(layout);

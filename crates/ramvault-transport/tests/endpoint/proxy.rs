@@ -1,4 +1,4 @@
-//! A TCP relay that damages the frames between test endpoints.
+//! A TCP proxy that damages the frames between test endpoints.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 #[derive(Default)]
-pub struct Relay {
+pub struct Proxy {
     /// The probability of each of: drop, tamper, replay of an earlier frame, swap with the next frame.
     fault_rate: f64,
     connection_count: AtomicU64,
@@ -22,7 +22,7 @@ pub struct Relay {
     pub dropped_bytes: AtomicU64,
 }
 
-impl Relay {
+impl Proxy {
     pub fn new(fault_rate: f64) -> Arc<Self> {
         Arc::new(Self { fault_rate, ..Self::default() })
     }
@@ -34,23 +34,23 @@ impl Relay {
     /// Returns an address that leads to `target`. The threads end with the test process.
     pub fn add_target(self: &Arc<Self>, target: &Address) -> Address {
         let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), target.as_tcp().unwrap());
-        let (address, relay) = (listener.local_addr().unwrap(), Arc::clone(self));
+        let (address, proxy) = (listener.local_addr().unwrap(), Arc::clone(self));
         thread::spawn(move || {
             for inbound in listener.incoming().flatten() {
                 let Ok(outbound) = TcpStream::connect(target) else { continue };
-                let connection_index = relay.connection_count.fetch_add(1, Ordering::SeqCst);
+                let connection_index = proxy.connection_count.fetch_add(1, Ordering::SeqCst);
                 let streams = [Arc::new(inbound), Arc::new(outbound)];
                 for direction in 0..2 {
-                    let (relay, streams) = (Arc::clone(&relay), streams.clone());
+                    let (proxy, streams) = (Arc::clone(&proxy), streams.clone());
                     thread::spawn(move || {
                         let random = ChaCha8Rng::seed_from_u64(2 * connection_index + direction as u64);
-                        let _ = relay.forward_frames(
+                        let _ = proxy.forward_frames(
                             connection_index,
                             random,
                             &streams[direction],
                             &streams[1 - direction],
                         );
-                        if relay.is_live(connection_index) {
+                        if proxy.is_live(connection_index) {
                             let _ = streams[1 - direction].shutdown(Shutdown::Both);
                         }
                     });
