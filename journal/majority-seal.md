@@ -58,4 +58,3 @@ One run each, with the test profile's binaries on a shared 32-core machine. The 
 ## Limits
 
 - The seal waits for every member that is not removable. One slow member beside four crashes delays it until that member answers or an order names it.
-- A catch-up from peers that all have sectors of unknown version still needs a write quorum of them. If one of exactly 7 survivors lags behind the refill of all the others, and a sector was corrupt on 10 members, the level does not end. No test has that schedule.

@@ -1,11 +1,11 @@
 # A successor keeps the cache array from recovering by itself
 
-Found by a model tester, with real processes. Open.
+Found by a model tester, with real processes. Fixed.
 
 During an `upgrade`, four members of the cache array crash, and one has a successor that has begun to copy. The hosts saw all four exits, but no majority seal starts.
 
-Only a `Join` carries `has_seen_exit`. A candidate with shards sends none before it has promised a swap, and no voter asks for that promise without a read quorum.
+Only a `Join` carried `has_seen_exit`. A candidate with shards sends none before it has promised a swap, and no voter asks for that promise without a read quorum.
 
-An untried fix adds `has_seen_exit` to `PrefillRequest`. The seal would vacate the slot, and the candidate would exit for a joiner.
+`PrefillRequest` now carries it too. The seal vacates the slot, and the candidate exits for a joiner.
 
-Test: `exits_that_only_candidates_know_permit_the_seal`. `recover_ends_four_crashes_in_the_cache_array_beside_a_successor` tests the remedy.
+Tests: `exits_that_only_candidates_know_permit_the_seal`, `a_candidate_whose_incumbent_was_only_declared_dead_permits_no_seal`, and with processes `the_cache_array_recovers_from_four_crashes_beside_a_successor`.

@@ -13,3 +13,19 @@
 **Left.** A header can still be wrong if no answer has a valid primary, or if the host flips the same bit again during a repair (1 of 40,000 seeds; that cause is inferred from the code). The signer authenticates every header.
 
 **Test.** `a_successor_does_not_copy_a_corrupt_header_from_the_log`.
+
+## Beyond the fault limit
+
+Found by the simulator, with seed 8021930 on 375b08ea. The oracle was wrong.
+
+Three of the four members that supplied a write had corrupt headers, two of them with the same flipped bit. The cell's tag covers the shard and the header together, so a member cannot tell which of them is corrupt.
+
+| option | result |
+|---|---|
+| Copy only headers that a tag has verified | A line whose cells are all corrupt would lose its name, which fails every attach. |
+| A checksum per header | Memory for a fault that needs more corrupt copies than the fault limit, in the enclave's own memory. |
+| Keep the vote | A wrong header is no worse than none, because the signer authenticates every copy and takes any authentic one. |
+
+The vote stays. The oracle accepts a wrong header only if it is byte for byte that of a cell with a bad tag, and its sector is corrupt beyond the fault limit.
+
+Test: `a_corrupt_header_that_catch_up_has_copied_is_never_returned`.

@@ -18,4 +18,6 @@ Found by the simulator, on a 4+1 array, before any release had the majority seal
 Only the members that the seal removes are assumed to hold everything. Refilling members promise too (`MajorityPrepare`), and a vacant slot holds nothing.
 The old assumption about vacant slots also covered a write that commits because all members have it, so that is now a separate term.
 
-Tests: `a_seal_that_only_fills_a_vacancy_rolls_an_undecodable_orphan_back`, `a_vacant_slot_counts_as_no_holder_of_an_orphan`, `a_write_that_all_members_hold_beside_a_vacant_slot_is_not_rolled_back`.
+A refilling joiner was still counted with the entries that it had, although no commit counts it. So four voters, two joiners and four removed members made an orphan look committed. Its `Promise` now says that it refills.
+
+Tests: `a_refilling_joiner_counts_as_no_holder_of_an_orphan`, `a_seal_that_only_fills_a_vacancy_rolls_an_undecodable_orphan_back`, `a_vacant_slot_counts_as_no_holder_of_an_orphan`, `a_write_that_all_members_hold_beside_a_vacant_slot_is_not_rolled_back`.

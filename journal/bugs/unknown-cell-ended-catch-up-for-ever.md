@@ -27,3 +27,5 @@ It keeps a cell that is newer than the lists, and takes no partial log as proof 
 **Tests.** `a_laggard_catches_up_although_no_peer_knows_the_version_of_a_lost_sector`, `laggards_give_up_only_the_sectors_that_no_peer_knows`, and the three that begin with `a_laggard_keeps`. The tester's case on real processes was not rerun.
 
 **Cost.** Four messages in protocol version 5, and a sparse bitmap per peer during such a catch-up. Without a write quorum of peers that have that version and all their labels, the laggard still waits for the overwrite.
+
+**In a majority seal.** That catch-up needed a write quorum of such peers, so a laggard among exactly 7 survivors never ended the level. The partial logs of all promisers now suffice (`a_majority_seal_levels_a_laggard_although_no_peer_knows_the_version_of_a_lost_sector`).

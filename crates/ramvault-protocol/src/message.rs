@@ -126,6 +126,9 @@ pub enum Body {
         is_damaged: bool,
         #[serde(default, with = "crate::message::since_version_6")]
         domain: Option<DomainId>,
+        /// Whether the sender has never voted.
+        #[serde(default, with = "crate::message::since_version_6")]
+        is_refilling: bool,
     },
     /// Asks a voter to catch up through `start`. With `is_forced` it may store an undecodable write without shards.
     Level {
@@ -358,6 +361,9 @@ pub struct PrefillRequest {
     pub position: Option<PrefillPosition>,
     #[serde(default, with = "crate::message::since_version_6")]
     pub domain: Option<DomainId>,
+    /// As in a `Join`, for the member that the record of this segment lists in `slot`.
+    #[serde(default, with = "crate::message::since_version_6")]
+    pub has_seen_exit: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

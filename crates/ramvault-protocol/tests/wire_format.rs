@@ -111,6 +111,7 @@ fn create_core_messages() -> Vec<Message> {
         Body::Prepare { ballot },
         Body::Promise {
             domain: None,
+            is_refilling: false,
             ballot,
             last: second,
             protected: first,
@@ -187,6 +188,7 @@ fn create_version_5_messages() -> Vec<Message> {
         },
         Body::Promise {
             domain: None,
+            is_refilling: false,
             ballot,
             last: Version(42),
             protected: Version(41),
@@ -196,6 +198,7 @@ fn create_version_5_messages() -> Vec<Message> {
         Body::FetchLabels(create_fetch()),
         Body::Prefill(PrefillRequest {
             domain: None,
+            has_seen_exit: false,
             slot: Slot(12),
             stage: PrefillStage::Promised,
             position: Some(PrefillPosition {
@@ -271,12 +274,14 @@ fn create_version_6_messages() -> Vec<Message> {
             accepted: None,
             is_damaged: false,
             domain,
+            is_refilling: true,
         },
         Body::Prefill(PrefillRequest {
             slot: Slot(12),
             stage: PrefillStage::Waiting,
             position: None,
             domain,
+            has_seen_exit: true,
         }),
         Body::MajorityPrepare { ballot },
         Body::MajorityLevel { ballot, start: Version(31), promisers: (6..13).map(Slot).collect() },

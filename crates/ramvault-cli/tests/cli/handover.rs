@@ -149,7 +149,7 @@ fn a_successor_whose_incumbent_dies_takes_the_slot_and_its_port() {
 }
 
 #[test]
-fn recover_ends_four_crashes_in_the_cache_array_beside_a_successor() {
+fn the_cache_array_recovers_from_four_crashes_beside_a_successor() {
     let (cluster, _hosts) = start_deployment(8);
     assert_success(cluster.write_sector(1, b"kept"));
     let command = cluster.command("upgrade").arg(sign_second_release(&cluster)).spawn().unwrap();
@@ -158,7 +158,6 @@ fn recover_ends_four_crashes_in_the_cache_array_beside_a_successor() {
     });
     stop_command(command);
     cluster.kill_members(&[(1, 0), (1, 1), (1, 2), (1, 3)]);
-    assert_success(cluster.run(&["recover", "--all", "--yes"]));
     cluster.wait_for_status(|status| count_events(status, "majority_seals") > 0 && status.is_healthy());
     assert!(assert_success(cluster.read_sector(1)).starts_with(b"kept"));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ramvault_codec::Geometry;
-use ramvault_harness::simulator::ReadValue::Written;
+use ramvault_harness::simulator::ReadValue::{Corrupt, Written};
 use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, MessageKind, NodeId};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{PrefillKind, PrefillStage, Role};
@@ -306,4 +306,23 @@ fn a_filled_successor_finds_and_repairs_its_corrupt_cell() {
     finish_handover(&mut script, 0, successor);
     script.founders.clone()[1..4].iter().for_each(|&member| script.kill(member));
     script.resume_service(Written(V1));
+}
+
+/// The six other survivors refuse catch-up, and are fewer than a write quorum.
+#[test]
+fn a_majority_seal_levels_a_laggard_although_no_peer_knows_the_version_of_a_lost_sector() {
+    for geometry in [Geometry::new(10, 3, 32).unwrap(), Geometry::CACHE] {
+        let mut script = start_without_complete_log(geometry, 1, 1 << 16);
+        let (members, commit) = (script.get_members(0), script.get_commit(0));
+        let joiners = Vec::from_iter((0..6).map(|slot| script.restart_member(0, slot)));
+        script.order_recovery(0, &members[..6]);
+        joiners.into_iter().for_each(|joiner| script.wait_until_role(joiner, Role::Voter));
+        assert_eq!(script.get_status(members[12]).last, commit);
+        let writer = script.attach(0);
+        for sector in 0..SECTOR_COUNT {
+            assert!(matches!(script.read(writer, sector), Written(V2) | Corrupt), "sector {sector}");
+            script.write(writer, sector, V3);
+        }
+        script.resume_service_with(|_| Written(V3));
+    }
 }

@@ -57,6 +57,15 @@ fn assert_all_members_have_one_header(script: &Script) {
     assert!(headers.iter().all(|header| header.is_some() && *header == headers[0]), "{headers:?}");
 }
 
+/// Writes a tombstone with the header `V2` to `SECTOR`.
+fn write_tombstone(script: &mut Script) {
+    let (writer, header) = (script.writer, (Plaintext::TOMBSTONE_BIT | u128::from(V2)).to_le_bytes());
+    let body = SecretBytes::zeroed(script.get_config().geometry.body_bytes()).into();
+    let writes = [(SectorIndex(SECTOR), Some(Plaintext { header, body }))].into();
+    script.submit(writer, ArrayCommand::Write { token: u64::MAX, writes });
+    script.wait_until_stable(writer);
+}
+
 /// Corrupts one more cell of `SECTOR` than the parity covers.
 fn corrupt_beyond_parity(script: &mut Script) {
     script.wait_until_at_rest();
@@ -103,14 +112,55 @@ fn the_header_of_a_lost_body_survives_the_refill_of_every_slot() {
 fn a_tombstone_is_readable_without_its_body() {
     for geometry in GEOMETRIES {
         let mut script = start_script(geometry);
-        let (writer, header) = (script.writer, (Plaintext::TOMBSTONE_BIT | u128::from(V2)).to_le_bytes());
-        let tombstone = Plaintext { header, body: SecretBytes::zeroed(geometry.body_bytes()).into() };
-        let writes = [(SectorIndex(SECTOR), Some(tombstone))].into();
-        script.submit(writer, ArrayCommand::Write { token: u64::MAX, writes });
-        script.wait_until_stable(writer);
+        let writer = script.writer;
+        write_tombstone(&mut script);
         corrupt_beyond_parity(&mut script);
         assert_eq!(script.read(writer, SECTOR), Written(V2));
     }
+}
+
+/// The dead joiner could have the tenth shard, so no loss is proven.
+#[test]
+fn a_tombstone_of_a_recovered_home_is_readable_while_a_further_member_is_dead() {
+    let mut script = start_script(Geometry::STANDARD);
+    let (writer, founders) = (script.writer, script.founders.clone());
+    write_tombstone(&mut script);
+    script.wait_until_at_rest();
+    let joiners = Vec::from_iter((0..4).map(|slot| script.restart_member(0, slot)));
+    // No repair of a joiner proves the loss.
+    let receivers = joiners.clone();
+    script.drop_messages(move |envelope| {
+        receivers.contains(&envelope.to) && envelope.get_kind() == MessageKind::FetchReply
+    });
+    script.order_recovery(0, &founders[..4]);
+    joiners.iter().for_each(|&joiner| script.wait_until_role(joiner, Role::Voter));
+    script.kill(joiners[0]);
+    assert_eq!(script.read(writer, SECTOR), Written(V2));
+}
+
+/// Two of the three copies that reach the laggard are equally corrupt, so no vote can find the right one.
+#[test]
+fn a_corrupt_header_that_catch_up_has_copied_is_never_returned() {
+    let mut script = start_script(Geometry::CACHE);
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let outage = script.isolate(&founders[12..]);
+    script.write(writer, SECTOR, V2);
+    script.run_for(Duration::from_millis(100));
+    script.kill(writer);
+    script.declare_sector_lost(0, SECTOR);
+    script.drop_messages(match_kind(MessageKind::Fetch));
+    for (index, &member) in founders[..12].iter().enumerate() {
+        let corruption =
+            if index < 8 { Corruption::FlipHeaderBit(5) } else { Corruption::FlipBit(SHARD_BIT) };
+        script.corrupt(member, SECTOR, corruption);
+    }
+    script.remove_rule(outage);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_status(founders[12]).last, script.get_commit(0));
+    script.heal();
+    script.writer = script.attach(0);
+    let [StoredValue::Header(report)] = read_headers(&mut script, &[SECTOR])[..] else { panic!("no header") };
+    assert_eq!(report.header, create_report(V2).header);
 }
 
 #[test]

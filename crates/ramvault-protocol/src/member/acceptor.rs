@@ -60,8 +60,10 @@ impl Member {
         if self.promise(from, ballot) {
             let (accepted, is_damaged) = (self.acceptor.accepted.clone(), self.reduces_margin());
             let LogPosition { last, protected } = self.get_unforced_position();
-            let domain = self.domain;
-            self.send_to_slot(from, Body::Promise { ballot, last, protected, accepted, is_damaged, domain });
+            let (domain, is_refilling) = (self.domain, !self.is_voter());
+            let promise =
+                Body::Promise { ballot, last, protected, accepted, is_damaged, domain, is_refilling };
+            self.send_to_slot(from, promise);
         }
     }
 

@@ -34,14 +34,18 @@ impl Member {
         self.exited_keys = keys;
     }
 
+    pub(super) fn has_seen_incumbent_exit(&self) -> bool {
+        self.record.slots[self.slot.index()]
+            .member
+            .is_some_and(|member| self.exited_keys.contains(&member.key))
+    }
+
     pub(super) fn create_join(&self, margin: u8) -> Body {
-        let occupancy = self.record.slots[self.slot.index()];
-        let has_seen_exit = occupancy.member.is_some_and(|member| self.exited_keys.contains(&member.key));
         Body::Join {
             slot: self.slot,
-            replaces: occupancy.join_segment,
+            replaces: self.record.slots[self.slot.index()].join_segment,
             margin,
-            has_seen_exit,
+            has_seen_exit: self.has_seen_incumbent_exit(),
             domain: self.domain,
         }
     }

@@ -28,7 +28,7 @@ pub struct HeldShard<'a> {
     pub shard_index: usize,
     /// `None` for a discard, for a version stored without shards, and for an invalid cell.
     pub bytes: Option<&'a [u8]>,
-    /// Only a valid cell of the table has one.
+    /// Only a cell of the table has one.
     pub header: Option<&'a EncryptedHeader>,
     pub is_discard: bool,
     pub is_valid: bool,
@@ -53,10 +53,7 @@ impl Member {
                     version: cell::peek_version(cell),
                     shard_index: get_shard_index(self.slot, is_spare),
                     bytes: value.and_then(CellValue::get_shard),
-                    header: storage
-                        .headers
-                        .get(sector)
-                        .filter(|_| location == ShardLocation::Table && value.is_some()),
+                    header: storage.headers.get(sector).filter(|_| location == ShardLocation::Table),
                     is_discard: value == Some(CellValue::Empty),
                     is_valid: value.is_some(),
                 });

@@ -11,7 +11,7 @@ use crate::{Content, Destination, NodeKey, SectorIndex, ShardBatch, Version};
 /// What a `FetchReply` has of each sector, besides its version.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ReplyKind {
-    /// For the owner, which finds the header in the stripe.
+    /// For the owner, which finds the header in the stripe. Only an item without a shard has it.
     Shards,
     ShardsAndHeader,
     LabelAndHeader,
@@ -44,6 +44,10 @@ impl Member {
                     }
                     _ => shards.replace_item(index, version, label),
                 }
+            }
+            // A tombstone needs no body, so its read need not wait for a silent member.
+            if kind == ReplyKind::Shards {
+                shards.set_header(index, self.storage.headers.get(sector));
             }
             // The proof does not cover the label.
             if has_shards && self.repair.is_lost(sector) {

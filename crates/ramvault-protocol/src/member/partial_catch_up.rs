@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::Member;
 use super::catch_up::Reply;
-use super::evidence::UnknownVersionProof;
+use super::evidence::{ExhaustionProof, UnknownVersionProof};
 use crate::message::{Body, UnknownSectors};
 use crate::sector_set::SectorSet;
 use crate::{SectorIndex, Slot, Version};
@@ -101,10 +101,17 @@ impl Member {
     }
 
     /// Returns the sequence number through which every write is now stored, superseded, or of an unknown sector.
-    pub(super) fn store_partial_entries(&mut self, replies: &[Reply], after: Version) -> Version {
+    pub(super) fn store_partial_entries(
+        &mut self,
+        replies: &[Reply],
+        after: Version,
+        exhaustion: Option<&ExhaustionProof>,
+    ) -> Version {
         let lists = &self.catch_up.unknown_sector_lists;
-        let Some(proof) = UnknownVersionProof::find(self.geometry, replies, lists) else { return Version(0) };
-        let through = self.store_entries(replies, proof.through(), None);
+        let Some(proof) = UnknownVersionProof::find(self.geometry, replies, lists, exhaustion) else {
+            return Version(0);
+        };
+        let through = self.store_entries(replies, proof.through(), exhaustion);
         // After the entries, so that no older write among them can make the sector known again.
         let unknown_through = through.min(proof.unknown_through());
         if unknown_through > after {

@@ -286,7 +286,8 @@ impl Member {
             PrefillKind::Successor => self.record.get_occupied_slots(),
             PrefillKind::Standby => self.get_other_slots(),
         };
-        let request = PrefillRequest { slot: self.slot, stage, position, domain: self.domain };
+        let has_seen_exit = self.has_seen_incumbent_exit();
+        let request = PrefillRequest { slot: self.slot, stage, position, domain: self.domain, has_seen_exit };
         self.send_request(voters, &Body::Prefill(request));
     }
 }

@@ -24,6 +24,8 @@ pub(super) enum ScanPurpose {
 struct Scan {
     purpose: ScanPurpose,
     next_index: u32,
+    /// The lowest index whose read timed out. The scan returns to it after the later ones, which may not wait.
+    retry_index: Option<u32>,
     open_read_count: usize,
     /// The entries to rewrite once they are loaded, each with its index in the scanned array.
     awaited_loads: BTreeMap<EntryKey, SectorIndex>,
@@ -62,7 +64,7 @@ impl<C> VolumeState<C> {
     /// Starts a scan of `array`, or restarts its open one.
     pub(super) fn start_scan(&mut self, array: usize, purpose: ScanPurpose) {
         let scan = self.scans.by_array.entry(array).or_default();
-        (scan.purpose, scan.next_index) = (scan.purpose.max(purpose), 0);
+        (scan.purpose, scan.next_index, scan.retry_index) = (scan.purpose.max(purpose), 0, None);
     }
 
     fn get_scan(&mut self, array: usize) -> &mut Scan {
@@ -77,7 +79,7 @@ impl<C> VolumeState<C> {
             if self.has_open_batch(array) {
                 continue;
             }
-            if scan.next_index == self.layout.get_sector_count(array) {
+            if scan.next_index == self.layout.get_sector_count(array) && scan.retry_index.is_none() {
                 self.scans.by_array.remove(&array);
                 self.end_protection(array);
             } else if self.can_start_rewrites(array)
@@ -112,6 +114,9 @@ impl<C> VolumeState<C> {
         let (sector_count, batch_length) =
             (self.layout.get_sector_count(array), self.config.limits.preload_sectors);
         let scan = self.get_scan(array);
+        if scan.next_index == sector_count {
+            scan.next_index = scan.retry_index.take().expect("a scan at its end has an index to retry");
+        }
         let indexes = scan.next_index..sector_count.min(scan.next_index.saturating_add(batch_length as u32));
         (scan.next_index, scan.open_read_count) = (indexes.end, indexes.len());
         if scan.purpose == ScanPurpose::Backfill {
@@ -131,14 +136,16 @@ impl<C> VolumeState<C> {
             }
             Ok(_) => return,
             Err(ReadError::Corrupt) => false,
-            Err(ReadError::Unavailable(_)) => return self.rewind_scan(array, index),
+            Err(ReadError::Unavailable(_)) => return self.schedule_scan_retry(array, index),
         };
         let sector = match array == self.layout.cache_array() {
             true => self.find_line_sector(index),
             false => self.layout.find_sector(HomeLocation { home: array, index }),
         };
         // The members themselves repair whatever their spares can still decode.
-        let Some(sector) = sector.filter(|&sector| is_readable || self.sectors.find_key(sector).is_some())
+        let has_copy = |key: EntryKey| self.sectors[key].value.is_some() || self.sectors[key].line.is_some();
+        let Some(sector) =
+            sector.filter(|&sector| is_readable || self.sectors.find_key(sector).is_some_and(has_copy))
         else {
             return;
         };
@@ -158,14 +165,14 @@ impl<C> VolumeState<C> {
         for array in [self.sectors[key].location.home, self.layout.cache_array()] {
             match self.scans.by_array.get_mut(&array).and_then(|scan| scan.awaited_loads.remove(&key)) {
                 Some(_) if self.sectors[key].value.is_some() => self.rewrite_sector(array, key),
-                Some(index) if should_retry => self.rewind_scan(array, index),
+                Some(index) if should_retry => self.schedule_scan_retry(array, index),
                 _ => {}
             }
         }
     }
 
-    fn rewind_scan(&mut self, array: usize, index: SectorIndex) {
+    fn schedule_scan_retry(&mut self, array: usize, index: SectorIndex) {
         let scan = self.get_scan(array);
-        scan.next_index = scan.next_index.min(index.0);
+        scan.retry_index = Some(scan.retry_index.map_or(index.0, |earlier| earlier.min(index.0)));
     }
 }

@@ -362,7 +362,8 @@ impl ArrayWriter {
                 if batch.is_suspect {
                     faults.extend(gather.list_faults(code, [(index, &resolution)].into_iter()));
                 }
-                self.decrypt_resolution(sector, resolution, is_label).map(Ok)
+                let value = self.decrypt_resolution(sector, resolution, is_label);
+                value.or_else(|| self.find_tombstone(gather, index).filter(|_| !is_label)).map(Ok)
             });
             match result {
                 Some(result) => self.events.push_back(ArrayEvent::Read { token, result }),
@@ -395,16 +396,20 @@ impl ArrayWriter {
             ReadKind::Value => None,
             ReadKind::Label => Some(Ok(StoredValue::Label(decrypt_header(cipher, gather, index)?))),
             ReadKind::Header => resolve_header(cipher, gather, index).map(Ok),
-            ReadKind::LostValue => Some(match resolve_header(cipher, gather, index)? {
-                StoredValue::Header(HeaderReport { header: Some(header), .. })
-                    if u128::from_le_bytes(header) & Plaintext::TOMBSTONE_BIT != 0 =>
-                {
-                    let body = Arc::new(SecretBytes::zeroed(self.geometry.body_bytes()));
-                    Ok(StoredValue::Written(Plaintext { header, body }))
-                }
-                _ => Err(ReadError::Corrupt),
-            }),
+            ReadKind::LostValue => {
+                gather.find_newest_version(index)?;
+                Some(self.find_tombstone(gather, index).ok_or(ReadError::Corrupt))
+            }
         }
+    }
+
+    /// Returns the newest write of the sector at `index` if it is a tombstone, which is complete without its body.
+    fn find_tombstone(&self, gather: &Gather, index: usize) -> Option<StoredValue> {
+        let header = decrypt_header(&self.encoder.header_cipher, gather, index)?;
+        (u128::from_le_bytes(header) & Plaintext::TOMBSTONE_BIT != 0).then(|| {
+            let body = Arc::new(SecretBytes::zeroed(self.geometry.body_bytes()));
+            StoredValue::Written(Plaintext { header, body })
+        })
     }
 
     fn decrypt_resolution(

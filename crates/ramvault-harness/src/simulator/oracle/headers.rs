@@ -1,5 +1,8 @@
 //! The invariant on the headers that members hold.
 
+use std::collections::BTreeSet;
+
+use ramvault_codec::EncryptedHeader;
 use ramvault_protocol::{HeldShard, NodeKey, ShardLocation};
 
 use super::log::SectorWrite;
@@ -8,6 +11,8 @@ use super::log::SectorWrite;
 pub struct HeaderOracle {
     /// See `ClusterConfig::requires_headers`.
     pub is_required: bool,
+    /// The headers of the cells that have failed their tag checks.
+    pub(super) unverified_headers: BTreeSet<EncryptedHeader>,
 }
 
 impl HeaderOracle {
@@ -15,18 +20,21 @@ impl HeaderOracle {
     pub(super) fn check_header(
         &self,
         key: NodeKey,
-        has_repaired: bool,
+        is_voter: bool,
+        exceeds_fault_limit: bool,
         held: HeldShard<'_>,
         write: &SectorWrite,
     ) {
         let HeldShard { location, sector, version, header, .. } = held;
         // A refill can supply only the version of a sector that is being written. Its repair precedes the vote,
         // and fails only if the sector is corrupt beyond the fault limit.
-        let is_optional = !self.is_required || (!has_repaired && held.bytes.is_none());
+        let is_optional = !self.is_required || ((!is_voter || exceeds_fault_limit) && held.bytes.is_none());
+        // Only the signer can tell a corrupt header from the intact one of a corrupt cell.
+        let may_be_copied = |header| exceeds_fault_limit && self.unverified_headers.contains(header);
         assert!(
             location != ShardLocation::Table
                 || header == write.header.as_ref()
-                || (header.is_none() && is_optional),
+                || header.map_or(is_optional, may_be_copied),
             "integrity: {key:?} has header {header:?} for sector {sector} version {version}, expected {:?}",
             write.header
         );

@@ -95,7 +95,7 @@ impl ArrayOracle {
         // Unless a dead member holds `stable` back, messages that are in flight can rightly erase the spares.
         let mut views = self.listed_views.iter().flatten().map(|&index| &self.views[index]);
         let keeps_spares = self.missing_slots.len() <= self.geometry.loss_tolerance()
-            || views.any(|view| !view.is_alive && view.get_applied() < version);
+            || (version > self.stable && views.any(|view| !view.is_alive && view.get_applied() < version));
         let count_shards = |view: &MemberView| {
             // A member that has missed two records cannot tell which of its provisional entries committed.
             if view.status.record.segment.next() < self.get_record().segment && view.status.commit < version {

@@ -1,6 +1,6 @@
 //! Crashes and competing requests during a majority seal.
 
-use ramvault_protocol::{PrefillKind, PrefillStage, SlotSet};
+use ramvault_protocol::SlotSet;
 
 use super::*;
 
@@ -98,7 +98,6 @@ fn a_successor_of_a_survivor_takes_its_slot_after_the_recovery() {
 
 /// A candidate with shards sends no `Join`, and its swap needs a read quorum.
 #[test]
-#[should_panic(expected = "timeout waiting until the seal ends")]
 fn exits_that_only_candidates_know_permit_the_seal() {
     for candidate_count in [1, 4] {
         let mut script = start_cache_array();
@@ -148,12 +147,4 @@ fn a_swap_survives_the_exit_of_six_members_that_know_its_record() {
     restart_members(&mut script, 0..6);
     script.set_route(0, 12, standby);
     check_recovery(script, Written(V1));
-}
-
-fn start_ready_successor(script: &mut Script, slot: usize) -> NodeId {
-    let successor = script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor);
-    script.wait_until("the successor is ready", |cluster| {
-        cluster.get_prefill_status(successor).is_some_and(|status| status.stage == PrefillStage::Ready)
-    });
-    successor
 }

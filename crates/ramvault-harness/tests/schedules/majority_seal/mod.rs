@@ -14,7 +14,7 @@ use ramvault_codec::Geometry;
 use ramvault_harness::simulator::ReadValue::{self, Corrupt, Discarded, Written};
 use ramvault_harness::simulator::{Cluster, Envelope, FIRST_RELEASE, MessageKind, NodeId};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{ArrayCommand, ArrayEvent, Role, Segment, Unavailability};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, PrefillKind, PrefillStage, Role, Segment, Unavailability};
 
 use crate::script::*;
 
@@ -97,4 +97,12 @@ fn probe_array(cluster: &mut Cluster) -> Unavailability {
 
 fn is_majority_level(envelope: &Envelope) -> bool {
     matches!(envelope.message.body, Body::MajorityLevel { .. })
+}
+
+fn start_ready_successor(script: &mut Script, slot: usize) -> NodeId {
+    let successor = script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor);
+    script.wait_until("the successor is ready", |cluster| {
+        cluster.get_prefill_status(successor).is_some_and(|status| status.stage == PrefillStage::Ready)
+    });
+    successor
 }

@@ -252,3 +252,16 @@ fn a_write_that_all_members_hold_beside_a_vacant_slot_is_not_rolled_back() {
     script.order_recovery(0, &founders[1..4]);
     check_recovery_with(script, |_| Corrupt);
 }
+
+/// Four voters and four removed members are no write quorum, and no commit counts the joiners.
+#[test]
+fn a_refilling_joiner_counts_as_no_holder_of_an_orphan() {
+    let mut script = start_cache_array();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let joiners = Vec::from_iter((0..2).map(|slot| script.pause_refill(slot, 0).0));
+    script.write(writer, 1, V1);
+    script.orphan_write(writer, V2, &[&joiners[..], &founders[2..10]].concat());
+    restart_members(&mut script, 2..6);
+    script.wait_until("the seal ends", has_majority_sealed);
+    check_recovery(script, Written(V1));
+}

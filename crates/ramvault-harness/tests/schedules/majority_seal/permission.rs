@@ -1,6 +1,6 @@
 //! Only observed exits in the cache array, or a current order, permit a majority seal.
 
-use ramvault_protocol::{ArrayId, PrefillKind, RecoverError, RecoverOrder, SlotSet};
+use ramvault_protocol::{ArrayId, RecoverError, RecoverOrder, SlotSet};
 
 use super::*;
 
@@ -206,5 +206,36 @@ fn an_order_ends_with_its_segment() {
     script.order_recovery(0, &founders[..4]);
     wait_until_recovered(&mut script);
     restart_members(&mut script, 0..4);
+    assert_no_member_seals(&mut script);
+}
+
+/// Its shards complete a read quorum, so its removal would lose every sector at rest.
+#[test]
+fn a_named_member_that_answers_during_the_level_stays() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    founders[..3].iter().for_each(|&member| script.kill(member));
+    let outage = script.isolate(&founders[3..4]);
+    let slow_members = founders[9..].to_vec();
+    let levels = script
+        .hold_messages(move |envelope| slow_members.contains(&envelope.to) && is_majority_level(envelope));
+    script.order_recovery(0, &founders[..4]);
+    script.wait_until_held("the level begins", |_| true);
+    script.remove_rule(outage);
+    script.run_for(Duration::from_millis(30));
+    script.release(levels);
+    script.run_for(SETTLING_TIME);
+    assert!(script.get_record(0).find_slot(founders[3].get_key()).is_some());
+    script.resume_service(Written(V1));
+}
+
+#[test]
+fn a_candidate_whose_incumbent_was_only_declared_dead_permits_no_seal() {
+    let mut script = start_cache_array();
+    let incumbent = script.founders[0];
+    let successor = start_ready_successor(&mut script, 0);
+    restart_members(&mut script, 1..4);
+    script.kill(incumbent);
+    script.set_dead_members(successor, &[incumbent], PrefillKind::Successor);
     assert_no_member_seals(&mut script);
 }

@@ -116,3 +116,37 @@ fn a_home_keeps_the_ranges_that_an_earlier_joiner_has_copied() {
     script.run_for(SETTLING_TIME);
     check_recovery_with(script, |sector| if sector < copied_count { Written(V1) } else { Corrupt });
 }
+
+/// Every member has reported the write as applied, so a dead joiner of a later record keeps no spare of it.
+#[test]
+fn a_home_loses_a_write_that_was_stable_on_one_member_before_the_seal() {
+    let mut script = Script::start_with_all_spares();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let informed_member = founders[12];
+    script.kill(founders[0]);
+    script.write(writer, SECTOR, V2);
+    script.run_for(Duration::from_millis(100));
+    script.kill(writer);
+    script.order_recovery(0, &founders[..4]);
+    let reports = script.drop_messages(move |envelope| {
+        let has_progress = matches!(envelope.get_kind(), MessageKind::Status | MessageKind::ProbeReply);
+        (has_progress && envelope.to != informed_member) || envelope.get_kind() == MessageKind::Refill
+    });
+    script.restart_member(0, 0);
+    script.run_for(SETTLING_TIME);
+    let is_stable = |member: &&NodeId| script.get_status(**member).stable == script.get_commit(0);
+    assert_eq!(Vec::from_iter(founders[1..].iter().filter(is_stable)), [&informed_member]);
+
+    script.isolate(&founders[1..4]);
+    let joiner = script.start_member(0, 1);
+    script.run_for(Duration::from_millis(10));
+    script.kill(joiner);
+    script.order_recovery(0, &founders[1..4]);
+    script.wait_until("the seal ends", has_majority_sealed);
+    assert!(script.get_record(0).find_slot(joiner.get_key()).is_some());
+    script.remove_rule(reports);
+    script.run_for(SETTLING_TIME);
+    restart_members(&mut script, 1..4);
+    script.order_recovery(0, &[joiner]);
+    check_recovery_with(script, |_| Corrupt);
+}

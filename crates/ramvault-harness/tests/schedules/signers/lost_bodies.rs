@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ramvault_codec::Geometry;
+use ramvault_codec::{Geometry, SecretBytes};
 use ramvault_harness::simulator::{Cluster, ClusterConfig, MessageKind};
 use ramvault_protocol::Version;
 use ramvault_protocol::volume::{
-    Corruption, LostSector, Operation, SectorWrite, VolumeConfig, VolumeError, VolumeVersion,
+    Corruption, LostSector, Operation, Outcome, SectorWrite, VolumeConfig, VolumeError, VolumeVersion,
 };
 
 use crate::old_sessions::deliver_held_in_version;
@@ -180,4 +180,42 @@ fn a_new_signer_gives_a_line_without_a_header_its_header_once() {
         assert_eq!(signer.volume.get_counters().rewrite_count, expected_count);
         assert_eq!(signer.read_counter(&mut cluster), (version, 1));
     }
+}
+
+/// The dead member could have the missing shard, so each load of the first sector times out.
+#[test]
+fn a_restore_passes_a_lost_body_while_a_further_member_is_dead() {
+    let mut cluster = start_cluster();
+    let mut predecessor = Signer::attach(&mut cluster);
+    let (kept_sector, body_bytes) = (u64::from(SECTOR) + 5, predecessor.volume.get_layout().body_bytes());
+    for sector in [SECTOR.into(), kept_sector] {
+        let body = Some(SecretBytes::zeroed(body_bytes).into());
+        let write =
+            predecessor.submit(Operation::Write(SectorWrite { sector, body, expected_version: None }));
+        let Some(Ok(Outcome::Written(version))) =
+            predecessor.wait_for_result(&mut cluster, write, SETTLING_TIME)
+        else {
+            panic!("the write of sector {sector} failed");
+        };
+        predecessor.submit(Operation::WaitErased { sector, version });
+        run_signer(&mut cluster, &mut predecessor);
+    }
+    let mut config = VolumeConfig { keep_volume_in_memory: false, ..VolumeConfig::default() };
+    config.limits.preload_sectors = 1;
+    let mut signer = Signer::attach_with_config(&mut cluster, config);
+    signer.submit(Operation::Read { sector: kept_sector });
+    run_signer(&mut cluster, &mut signer);
+
+    let members = cluster.get_members(HOME);
+    let joiners = Vec::from_iter((0..4).map(|slot| cluster.restart_member(HOME, slot)));
+    let receivers = joiners.clone();
+    cluster.drop_messages(move |envelope| {
+        receivers.contains(&envelope.to) && envelope.get_kind() == MessageKind::FetchReply
+    });
+    cluster.order_recovery(HOME, &members[..4]);
+    cluster.run_for(SETTLING_TIME);
+    cluster.kill(joiners[0]);
+    signer.submit(Operation::Read { sector: SECTOR.into() });
+    run_signer(&mut cluster, &mut signer);
+    assert_eq!((signer.volume.get_unrestored_count(), signer.volume.get_counters().rewrite_count), (0, 1));
 }
