@@ -413,6 +413,9 @@ pub struct Write {
     pub sent_through: Version,
     #[serde(with = "compact_entries")]
     pub entries: Vec<Arc<Entry>>,
+    /// Set by the decoder: the sender's session has protocol version 5.
+    #[serde(skip)]
+    pub is_version_5: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

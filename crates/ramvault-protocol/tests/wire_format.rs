@@ -87,7 +87,7 @@ fn create_core_messages() -> Vec<Message> {
             lifecycle: Lifecycle::Active,
         }),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 0, has_seen_exit: false, domain: None },
-        Body::Write(Write { stamp: 51, commit: second, stable: first, sent_through: Version(43), entries }),
+        Body::Write(Write { stamp: 51, commit: second, stable: first, sent_through: Version(43), entries, is_version_5: false }),
         Body::Ack(Ack {
             stamp: 51,
             progress,
@@ -292,6 +292,7 @@ fn create_version_6_messages() -> Vec<Message> {
             stable: Version(1),
             sent_through: version,
             entries,
+            is_version_5: false,
         }),
         Body::RefillReply { range: 72, progress, shards },
         Body::Ack(Ack {
@@ -315,7 +316,11 @@ fn format_line(version: u16, message: &Message) -> String {
     let mut bytes = SecretBytes::default();
     let shard_bytes = message.encode_head(version, &mut bytes).unwrap();
     bytes.extend_from_slice(shard_bytes);
-    assert_eq!(Message::decode_version(version, &bytes).as_ref(), Ok(message));
+    let mut expected = message.clone();
+    if let Body::Write(write) = &mut expected.body {
+        write.is_version_5 = version == 5;
+    }
+    assert_eq!(Message::decode_version(version, &bytes), Ok(expected));
     let name: String = format!("{:?}", message.body).chars().take_while(char::is_ascii_alphabetic).collect();
     format!("{name} {}\n", hex::encode(&*bytes))
 }
@@ -349,7 +354,7 @@ fn the_fixture_lists_every_variant() {
 fn encode_entry(shards: ShardBatch) -> (Message, SecretBytes) {
     let (version, mut bytes) = (Version(400), SecretBytes::default());
     let entries = vec![Arc::new(Entry { version, shards })];
-    let write = Write { stamp: 51, commit: Version(1), stable: Version(1), sent_through: version, entries };
+    let write = Write { stamp: 51, commit: Version(1), stable: Version(1), sent_through: version, entries, is_version_5: false };
     let message = Message { segment: Segment(7), body: Body::Write(write) };
     message.encode(&mut bytes);
     (message, bytes)

@@ -62,6 +62,14 @@ impl Member {
         }
     }
 
+    /// A lost line without a header could hide any sector, so no signer attaches until the owner has overwritten it.
+    /// An owner of version 5 would also acknowledge an open one. Otherwise the seal waits for the missing members.
+    pub(super) fn may_lose_headerless_write(&self, version: Version) -> bool {
+        self.geometry.has_spares()
+            || version <= self.record.start
+            || (version <= self.sequence.commit() && self.is_owner_connected)
+    }
+
     pub(super) fn find_majority_proof(&self, probe: &ProbeResult) -> Option<MajorityProof> {
         let (voters, answered, removable) = (probe.voters, probe.answered, self.list_removable_slots());
         MajorityProof::find(self.geometry, &self.record, voters, answered, removable)

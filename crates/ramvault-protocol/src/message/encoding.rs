@@ -87,6 +87,7 @@ impl Message {
         match &mut message.body {
             Body::FetchReply { shards, .. } => (shards.recurrence_count, tail) = take_value(tail)?,
             body_with_record!(record) => (Arc::make_mut(record).history, tail) = take_value(tail)?,
+            Body::Write(write) => write.is_version_5 = version == 5,
             _ => {}
         }
         match &mut message.body {

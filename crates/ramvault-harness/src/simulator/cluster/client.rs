@@ -32,7 +32,9 @@ impl Cluster {
     /// Starts a writer with a fresh key. It has not attached yet.
     pub fn start_writer(&mut self, array: usize) -> NodeId {
         let key = NodeId(self.nodes.len()).get_key();
-        if self.random.draw_bool(self.config.version_5_writer_probability) {
+        if self.random.draw_bool(self.config.version_5_writer_probability)
+            && !self.get_oracle(array).refuses_version_5_writes()
+        {
             self.arrays[array].oracle.version_5_keys.insert(key);
         }
         let setup = WriterSetup {
@@ -44,6 +46,13 @@ impl Cluster {
         };
         let writer = Box::new(ArrayWriter::new(setup, Timestamp::ZERO));
         self.add_node(Node::new(array, Peer::Client(key), Process::Writer(writer)))
+    }
+
+    /// Like `start_writer`, with sessions of protocol version 5.
+    pub fn start_writer_in_version_5(&mut self, array: usize) -> NodeId {
+        let writer = self.start_writer(array);
+        self.arrays[array].oracle.version_5_keys.insert(writer.get_key());
+        writer
     }
 
     /// The writer flushes in its next step, so consecutive commands can share an entry.

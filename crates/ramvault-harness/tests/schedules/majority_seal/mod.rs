@@ -3,6 +3,7 @@
 mod ballots;
 mod formats;
 mod hidden_members;
+mod old_signers;
 mod open_writes;
 mod permission;
 mod refill;
