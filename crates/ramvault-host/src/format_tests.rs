@@ -86,7 +86,7 @@ fn the_credential_keeps_its_array_ids_and_sector_homes() {
     let (credential, layout) = (cluster.load_credential().unwrap(), cluster.get_layout());
     assert_eq!(credential.capacity(), 1000);
     assert_eq!(credential.homes()[0].compute_id(), layout.volume_id);
-    let geneses = credential.homes().iter().chain([credential.cache()]);
+    let geneses = credential.homes().iter().chain(credential.cache());
     assert!(geneses.eq(layout.arrays.iter().map(|array| &array.genesis)));
 
     let volume_layout = credential.create_layout();

@@ -46,10 +46,10 @@ impl VolumeIdentity {
         let mut lists = addresses.into_iter().flat_map(|lists| lists.homes.into_iter().chain([lists.cache]));
         let describe_array = |genesis: &Genesis| ArrayIdentity {
             genesis: genesis.clone(),
-            is_cache: credential.cache() == genesis,
+            is_cache: credential.cache() == Some(genesis),
             addresses: lists.next().iter().flatten().filter_map(|address| address.as_tcp()).collect(),
         };
-        Self { arrays: credential.homes().iter().chain([credential.cache()]).map(describe_array).collect() }
+        Self { arrays: credential.homes().iter().chain(credential.cache()).map(describe_array).collect() }
     }
 
     pub fn list_array_ids(&self) -> Vec<ArrayId> {

@@ -195,9 +195,9 @@ impl Credential {
         &self.homes
     }
 
-    /// Returns the genesis of the cache array.
-    pub fn cache(&self) -> &Genesis {
-        &self.cache
+    /// Returns the genesis of the cache array, which every supported volume has.
+    pub fn cache(&self) -> Option<&Genesis> {
+        Some(&self.cache)
     }
 
     /// Returns the arrays in the order of their indexes in [`VolumeLayout`].

@@ -101,6 +101,12 @@ impl Error {
             _ => matches!(self, Self::Unavailable { .. } | Self::Overloaded { .. }),
         }
     }
+
+    /// Returns false.
+    #[deprecated = "only a volume without a cache array needed a new attach"]
+    pub fn needs_new_attach(&self) -> bool {
+        false
+    }
 }
 
 /// Not `#[from]`, which would make a chain of causes print the message twice.

@@ -38,7 +38,7 @@ fn creation_sizes_the_arrays_and_generates_new_array_ids() {
     let spec = create_spec(&TestKeys::generate());
     let (first, second) = (create_volume(&spec).unwrap(), create_volume(&spec).unwrap());
     assert_eq!(first.homes().iter().map(|home| home.sector_count).collect::<Vec<_>>(), [501, 501]);
-    assert_eq!(first.cache().sector_count, 128);
+    assert_eq!(first.cache().unwrap().sector_count, 128);
     assert_ne!(first.homes()[0].compute_id(), second.homes()[0].compute_id());
 }
 
@@ -176,7 +176,7 @@ fn the_credential_of_a_migration_target_pins_its_source() {
     let bytes = ramvault::create_migration_target(&spec, source).unwrap().to_bytes();
     assert_eq!(bytes[20..24], 2u32.to_le_bytes(), "release 0.3.0 would read it");
     let target = Credential::from_bytes(&bytes).unwrap();
-    for genesis in target.homes().iter().chain([target.cache()]) {
+    for genesis in target.homes().iter().chain(target.cache()) {
         assert_eq!(genesis.create_first_record().lifecycle, ramvault::Lifecycle::Importing { source });
         let active_genesis = ramvault::Genesis { import_source: None, ..genesis.clone() };
         assert_ne!(

@@ -276,7 +276,7 @@ impl HostSet {
         };
 
         let homes = credential.homes().iter().map(|genesis| (ArrayRole::Home, genesis));
-        let arrays = homes.chain([(ArrayRole::Cache, credential.cache())]);
+        let arrays = homes.chain(credential.cache().map(|genesis| (ArrayRole::Cache, genesis)));
         let volume_id = credential.homes()[0].compute_id();
         let cpu_plan =
             CpuPlan::for_this_machine(options.cache_cpu_count, options.array_count, volume_id.0[0].into())

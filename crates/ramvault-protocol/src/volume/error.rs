@@ -142,6 +142,9 @@ pub enum InvalidArgument {
     BatchLength { actual: usize, limit: usize },
     #[error("the batch lists sector {sector} twice")]
     DuplicateSector { sector: u64 },
+    #[deprecated = "never returned, because every volume has a cache array"]
+    #[error("a batch can span home arrays only on a volume with a cache array")]
+    BatchAcrossHomes,
     #[error("sector {sector} has version {actual}, which is older than the requested version {requested}")]
     VersionNotWritten { sector: u64, requested: VolumeVersion, actual: VolumeVersion },
     /// The credential is that of a volume that serves no signer.
