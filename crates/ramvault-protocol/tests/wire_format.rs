@@ -87,7 +87,14 @@ fn create_core_messages() -> Vec<Message> {
             lifecycle: Lifecycle::Active,
         }),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 0, has_seen_exit: false, domain: None },
-        Body::Write(Write { stamp: 51, commit: second, stable: first, sent_through: Version(43), entries, is_version_5: false }),
+        Body::Write(Write {
+            stamp: 51,
+            commit: second,
+            stable: first,
+            sent_through: Version(43),
+            entries,
+            is_version_5: false,
+        }),
         Body::Ack(Ack {
             stamp: 51,
             progress,
@@ -354,7 +361,14 @@ fn the_fixture_lists_every_variant() {
 fn encode_entry(shards: ShardBatch) -> (Message, SecretBytes) {
     let (version, mut bytes) = (Version(400), SecretBytes::default());
     let entries = vec![Arc::new(Entry { version, shards })];
-    let write = Write { stamp: 51, commit: Version(1), stable: Version(1), sent_through: version, entries, is_version_5: false };
+    let write = Write {
+        stamp: 51,
+        commit: Version(1),
+        stable: Version(1),
+        sent_through: version,
+        entries,
+        is_version_5: false,
+    };
     let message = Message { segment: Segment(7), body: Body::Write(write) };
     message.encode(&mut bytes);
     (message, bytes)

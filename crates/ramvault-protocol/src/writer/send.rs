@@ -164,7 +164,10 @@ impl ArrayWriter {
             entries.last().map_or(tally.sent_through, |entry| entry.version.max(tally.sent_through));
         let (commit, stable, sent_through) = (self.log.commit, self.log.stable, tally.sent_through);
         (tally.sent_stamp, tally.sent_commit, tally.sent_stable) = (stamp, commit, stable);
-        self.send_to_slot(slot, Body::Write(Write { stamp, commit, stable, sent_through, entries, is_version_5: false }));
+        self.send_to_slot(
+            slot,
+            Body::Write(Write { stamp, commit, stable, sent_through, entries, is_version_5: false }),
+        );
         stamp
     }
 }
