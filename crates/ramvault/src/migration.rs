@@ -137,7 +137,7 @@ impl Credential {
         VolumeDescription {
             id: self.compute_volume_id(),
             layout: self.create_layout(),
-            import_source: self.cache().import_source,
+            import_source: self.cache().and_then(|genesis| genesis.import_source),
         }
     }
 }
