@@ -29,8 +29,23 @@ A vacant or silent slot keeps its domain: its member may be alive, and its host 
 
 - A retired host can still refill its former slot if its domain has capacity. That adds redundancy, but the layout does not list the voter, and it may take the capacity of a standby.
 - Two slots that are down cannot trade two full domains, which takes three unfinished moves to plan. Admitting the first on the second's promise would list four members, one only silent. With 5 domains one always has capacity, so a `move` resolves it.
-- During a rename the two names count separately, and a retired host with the old name counts as a new domain.
+- A host that misses a layout takes no slot of another domain until it has caught up (see below).
 - An upgraded volume has neither leases nor ids from the restart of its daemons until `upgrade` raises `min_release`: members of version 5 would drop the ids.
+
+## Renamed domains
+
+A retired host that missed a rename counted as a new domain, and became a fourth voter on real processes (`a_retired_host_with_the_former_name_of_its_domain_becomes_no_fourth_voter`).
+
+| option | verdict |
+|---|---|
+| The record keeps each rename as an alias | No. An array without a member in the domain at the time of the rename never learns it, and a split would keep both halves under one limit for good |
+| The layout gives each domain a permanent id | No. It covers a rename, and not a merge |
+| Each voter compares the claim with its own host's generation | No. One proposer whose daemon is down admits it |
+| A claim carries its host's layout generation, and the record keeps it with the name | Chosen. Each layout is within the limit, so a fourth voter needs claims of two generations. The newer one counts current names, and the older one is refused |
+
+A new layout causes no seal: the record takes a generation only with a new name. The slot's own generation does not count, so a host that claims a huge one blocks the other slots' moves only until its own slot has moved.
+
+The upgrade window stays open. A proposer of version 5 admits any joiner, and a host that was retired before the upgrade runs 0.3.0 too, so no code of this release takes part.
 
 ## The identity of a machine
 
@@ -43,3 +58,6 @@ A vacant or silent slot keeps its domain: its member may be alive, and its host 
 
 `boot_id` changes at each reboot, which is harmless, because only simultaneous answers are compared. Daemons of 0.3.0 already report it. The test fleets give each simulated machine its own, and other tests share one.
 It misses a shared hypervisor, a runtime that replaces the file, and a host that is silent during the command. Machines that are resumed from one memory snapshot look like one until they reboot.
+
+A deployment on one machine is a test, whose drains skip the check for other occupants. That once required only that most hosts answer with one `boot_id`, which five hosts of one domain did while the other daemons were down.
+It now takes two domains on the machine, and no live member on a silent host, unless that has a loopback address. Requiring every host's answer would refuse `move --dead` in each test on containers.

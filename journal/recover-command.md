@@ -32,3 +32,7 @@ The operator confirms occupancies, which are slots with their join segments. An 
 | Wait for standbys | They start after the grace period, and an array may have none. Those that already wait are used |
 | Seal, and let the operator run `move --dead` | That moves every slot of a host or none. Four of seven domains have room for 12 members, so it would refuse although 10 suffice |
 | Place each slot by itself, before the seal | Chosen. It also lets the command refuse, with nothing destroyed, if fewer than 10 slots would have an enclave, as on three of five machines |
+
+## Signs of life
+
+A member with an open session may only be slow, so the plan waits for those sessions to time out, up to 30 s after a machine's death. The command used to move slots to other hosts before it rechecked the confirmed plan; it now moves only those of the arrays that pass the recheck.

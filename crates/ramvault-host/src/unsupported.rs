@@ -1,8 +1,9 @@
 //! Refuses what only release 0.3.0 can convert. Its files have the same `format_version` as this release's.
 
 use anyhow::{Result, bail, ensure};
+use ramvault_protocol::RecoverError;
 
-use crate::{ArrayRole, ClusterDirectory, ClusterStatus, Layout};
+use crate::{ArrayRole, ClusterDirectory, ClusterStatus, HostStatus, Layout};
 
 const UPGRADE_STEP: &str =
     "is older than protocol version 5; with release 0.3.0, run `ramvault upgrade` first";
@@ -36,6 +37,23 @@ impl ClusterDirectory {
 }
 
 impl ClusterStatus {
+    /// Fails, and names the cause, unless `array` can take a `RecoverOrder`.
+    pub(crate) fn check_majority_seal(&self, array: usize) -> Result<()> {
+        if self.arrays[array].supports_majority_seal() {
+            return Ok(());
+        }
+        // Such a daemon neither reports the members' support nor passes an order on.
+        let is_old =
+            |host: &&HostStatus| host.version.as_ref().is_some_and(|version| version.starts_with("0.3."));
+        match self.hosts.iter().find(is_old) {
+            Some(HostStatus { name, .. }) => bail!(
+                "the daemon of host {name} is of release 0.3.0; install this release on every host, and run \
+                 `ramvault restart-host` for each"
+            ),
+            None => bail!(RecoverError::Unsupported),
+        }
+    }
+
     /// Fails for a daemon or an enclave before release 0.3.0, which could end a member without this release's checks.
     pub fn check_releases(&self) -> Result<()> {
         for host in &self.hosts {
@@ -50,5 +68,19 @@ impl ClusterStatus {
             Some(member) => bail!("the enclave of {} {UPGRADE_STEP}", member.get_id()),
             None => Ok(()),
         }
+    }
+}
+
+#[test]
+fn a_missing_majority_seal_names_an_old_daemon_before_the_members() {
+    let text = r#"{"capacity": 1, "hosts": [], "arrays": [{"role": "home", "state": "unavailable", "loss_tolerance": -1,
+        "members": [{"array": 0, "slot": 0, "host": "h0", "address": "127.0.0.1:1", "release": 2, "restart_count": 0,
+        "resident_bytes": 0, "state": "voter", "join_segments": [0]}]}]}"#;
+    let mut status: ClusterStatus = serde_json::from_str(text).unwrap();
+    for (version, expected) in [("0.3.0", "the daemon of host h0"), ("0.4.0", "replaced every member")] {
+        status.hosts =
+            vec![HostStatus { name: "h0".into(), version: Some(version.into()), ..Default::default() }];
+        let message = status.check_majority_seal(0).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
     }
 }

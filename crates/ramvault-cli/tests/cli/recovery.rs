@@ -259,6 +259,35 @@ fn a_confirmed_plan_does_not_give_up_members_whose_hosts_have_returned() {
 }
 
 #[test]
+fn a_confirmed_plan_moves_no_slot_of_an_array_in_which_one_member_has_returned() {
+    let (cluster, mut hosts) = start_deployment(7, "--standbys=0");
+    let pids = hide_hosts(&mut hosts[..3]);
+    let plan = cluster.cluster().plan_recovery(None).unwrap().0;
+    hosts[0].start();
+    let generation =
+        cluster.wait_for_status(|status| status.hosts[0].error.is_none()).hosts[3].layout_generation;
+    let result = cluster.cluster().recover_arrays(&plan, OBSERVATION_TIME, &|_, _, _| ());
+    assert!(format!("{:#}", result.unwrap_err()).contains("runs it as process"));
+    assert_eq!(cluster.get_status().hosts[3].layout_generation, generation);
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+}
+
+/// Until its sessions time out, a member may only be slow.
+#[test]
+fn a_plan_names_no_member_that_has_a_session() {
+    let (cluster, mut hosts) = start_deployment(7, "--standbys=0");
+    hide_hosts(&mut hosts[..2]);
+    let plan = cluster.cluster().plan_recovery(None).unwrap().0;
+    let status = cluster.get_status();
+    assert_eq!(plan.arrays.len(), 2);
+    for (&index, recovery) in &plan.arrays {
+        let connected = status.arrays[index].members.iter().flat_map(|peer| &peer.report.connected_members);
+        let named = connected.filter(|&&slot| recovery.dead_members.iter().any(|dead| dead.slot == slot));
+        assert_eq!(Vec::from_iter(named), [&0; 0], "array {index}");
+    }
+}
+
+#[test]
 fn an_observed_exit_outlasts_a_restart_of_the_daemon() {
     let (cluster, mut hosts) = start_deployment(5, "--standbys=0");
     kill_slots(&cluster, HOME, 0..4);

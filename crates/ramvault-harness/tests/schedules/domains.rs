@@ -187,3 +187,33 @@ fn an_upgraded_array_lists_its_domains_once_it_refuses_the_old_release() {
     script.wait_until("the record has every domain", |cluster| cluster.has_all_domains(0));
     script.resume_service(Written(V1));
 }
+
+/// Voters of protocol version 5 drop the domains, so no record has them before `min_release` excludes those.
+#[test]
+#[should_panic(expected = "domain limit")]
+fn an_upgraded_array_refuses_a_fourth_voter_before_it_refuses_the_old_release() {
+    let mut script = Script::start_with(|config| {
+        (config.has_domains, config.founder_release) = (true, FIRST_RELEASE + 1);
+    });
+    let node = replace_member(&mut script, 3, 0, None);
+    assert_refusal(&mut script, node);
+}
+
+/// Generation 2 moves slot 3 from domain 1 to 4, and slot 6 to domain 1, which is renamed to 9 in that generation.
+#[test]
+fn the_former_name_of_a_domain_takes_no_slot_with_an_outdated_layout() {
+    let mut script = start_script();
+    for (slot, domain_index) in [(3, 4), (6, 1)] {
+        let node = replace_member(&mut script, slot, domain_index, None);
+        script.set_layout_generation(node, 2);
+        script.wait_until_role(node, Role::Voter);
+    }
+    script.get_members(0)[4..7].iter().for_each(|&member| script.set_domain(member, 9));
+    script.run_for(SETTLING_TIME);
+    let node = replace_member(&mut script, 3, 1, None);
+    assert_refusal(&mut script, node);
+    // Neither its own slot nor a host that has caught up is refused.
+    let nodes = [replace_member(&mut script, 0, 0, None), replace_member(&mut script, 3, 1, None)];
+    script.set_layout_generation(nodes[1], 2);
+    nodes.into_iter().for_each(|node| script.wait_until_role(node, Role::Voter));
+}

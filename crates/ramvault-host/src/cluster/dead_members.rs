@@ -72,14 +72,20 @@ impl Cluster {
 fn find_silent_occupancy(array: &ArrayStatus, answers: &[SlotStatus], id: SlotId) -> Result<u64> {
     let member = &array.members[usize::from(id.slot)];
     check_no_enclave(member, answers)?;
-    let has_session = array.members.iter().any(|peer| peer.report.connected_members.contains(&id.slot));
-    ensure!(!has_session, "the member of {id} is not dead: it has a session with another enclave");
+    check_no_session(array, id)?;
     ensure!(
         member.has_answered(),
         "{id} has no enclave that could replace its member; start host {}, or run `ramvault move --dead`",
         member.host
     );
     array.find_join_segment(id.slot).with_context(|| format!("{id} is vacant"))
+}
+
+/// A session with a member whose machine has died ends within `MAX_SESSION_SILENCE`.
+pub(super) fn check_no_session(array: &ArrayStatus, id: SlotId) -> Result<()> {
+    let has_session = array.members.iter().any(|peer| peer.report.connected_members.contains(&id.slot));
+    ensure!(!has_session, "the member of {id} is not dead: it has a session with another enclave");
+    Ok(())
 }
 
 /// Fails if a host that answers may run the slot's member.

@@ -6,9 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 
 use super::Cluster;
-use crate::control::{HostReport, Request, query_hosts};
+use crate::control::{Request, query_hosts};
 use crate::reservations::Occupant;
-use crate::status::STATUS_TIMEOUT;
 
 /// A host reads every lock and socket name of its machine.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -17,13 +16,14 @@ const MAX_LISTED_PORTS: usize = 8;
 impl Cluster {
     /// Fails unless the machines of the hosts in `names` are known to serve no other volume or host.
     pub fn check_other_occupants(&self, names: &[&str]) -> Result<()> {
-        let boot_ids = self.collect_boot_ids();
-        // A deployment on one machine is a test, whose hosts restart without a reboot.
-        if 2 * boot_ids.len() > self.deployment().hosts.len()
-            && BTreeSet::from_iter(boot_ids.values()).len() == 1
-        {
+        let status = self.get_status();
+        // The hosts of a test restart without a reboot.
+        if self.deployment().local || status.is_test_deployment() {
             return Ok(());
         }
+        let boot_ids = BTreeMap::from_iter(
+            status.hosts.iter().filter_map(|host| Some((&host.name, host.boot_id.as_ref()?))),
+        );
         let clients = self.hosts.create_clients(|host| names.contains(&host.name.as_str()));
         let results = query_hosts(clients, LISTING_TIMEOUT, |client| {
             let occupants: BTreeSet<Occupant> = client.send_request(Request::ListOtherOccupants)?;
@@ -48,15 +48,6 @@ impl Cluster {
             }
         }
         Ok(())
-    }
-
-    /// Returns the boot id of each host that answers, by name.
-    fn collect_boot_ids(&self) -> BTreeMap<String, String> {
-        let results = query_hosts(self.hosts.create_clients(|_| true), STATUS_TIMEOUT, |client| {
-            let report: HostReport = client.send_request(Request::GetRecentStatus)?;
-            Ok(report.boot_id.map(|boot_id| (client.host.name.clone(), boot_id)))
-        });
-        results.into_iter().flatten().flatten().collect()
     }
 }
 

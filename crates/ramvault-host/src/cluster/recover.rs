@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ramvault_protocol::{PrefillKind, RecoverOrder};
+use ramvault_transport::MAX_SESSION_SILENCE;
 
-use super::dead_members::check_no_enclave;
+use super::dead_members::{check_no_enclave, check_no_session};
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
 use crate::control::{Access, ChangeRequest, Request, query_hosts};
 use crate::status::Presence;
@@ -58,20 +59,24 @@ impl Cluster {
             self.check_standby_hosts(&layout, &status)?;
             let (mut plan, mut refusals) =
                 (RecoveryPlan { arrays: BTreeMap::new(), targets: BTreeMap::new() }, Vec::new());
+            let mut timeout = PLAN_TIMEOUT;
             for index in array.map_or(0..array_count, |index| index..index + 1) {
                 if status.arrays[index].state <= ArrayState::Degraded {
                     continue;
                 }
                 let result = plan_array(&layout, &status, &answers, index).and_then(|recovery| {
+                    check_dead_members(&recovery, &status.arrays[index], &answers)
+                        .inspect_err(|_| timeout = PLAN_TIMEOUT + MAX_SESSION_SILENCE)?;
                     plan.targets.extend(self.place_joiners(&mut layout, &mut status, index)?);
                     plan.arrays.insert(index, recovery);
                     Ok(())
                 });
                 refusals.extend(result.err().map(|error| format!("cannot recover array {index}: {error:#}")));
             }
-            if refusals.is_empty() || start.elapsed() >= PLAN_TIMEOUT {
+            if refusals.is_empty() || start.elapsed() >= timeout {
                 return Ok((plan, refusals));
             }
+            std::thread::sleep(POLL_INTERVAL);
         }
     }
 
@@ -82,11 +87,8 @@ impl Cluster {
         timeout: Duration,
         progress: Progress,
     ) -> Result<ClusterStatus> {
-        if !plan.targets.is_empty() {
-            progress("starting enclaves", 0, plan.targets.len() as u64);
-            self.start_joiners(plan)?;
-        }
-        let (start, mut obstacle) = (Instant::now(), String::new());
+        let (start, mut refusal_reason, mut started_arrays) =
+            (Instant::now(), String::new(), BTreeSet::new());
         loop {
             let status = self.get_status();
             let pending = Vec::from_iter(
@@ -97,7 +99,7 @@ impl Cluster {
             }
             ensure!(
                 start.elapsed() < timeout,
-                "arrays {pending:?} have too few voters after {timeout:?}{obstacle}; see `ramvault status`, and run the command again"
+                "arrays {pending:?} have too few voters after {timeout:?}{refusal_reason}; see `ramvault status`, and run the command again"
             );
             let percent =
                 plan.arrays.keys().map(|&index| compute_refill_percent(&status.arrays[index])).sum();
@@ -106,8 +108,17 @@ impl Cluster {
                 percent,
                 100 * plan.arrays.len() as u64,
             );
-            obstacle =
-                self.send_orders(plan, &status).err().map_or(String::new(), |error| format!(": {error:#}"));
+            let (arrays, refusal) = self.recheck_plan(plan, &status);
+            refusal_reason = refusal.map_or(String::new(), |error| format!(": {error:#}"));
+            let mut targets = plan.targets.clone();
+            targets.retain(|id, _| arrays.contains(&id.array) && !started_arrays.contains(&id.array));
+            if targets.is_empty() {
+                self.send_orders(plan, &arrays, &status);
+            } else {
+                progress("starting enclaves", 0, targets.len() as u64);
+                self.start_joiners(&targets)?;
+                started_arrays.extend(arrays);
+            }
             std::thread::sleep(POLL_INTERVAL);
         }
     }
@@ -145,13 +156,13 @@ impl Cluster {
         Ok(targets)
     }
 
-    fn start_joiners(&self, plan: &RecoveryPlan) -> Result<()> {
+    fn start_joiners(&self, targets: &BTreeMap<SlotId, String>) -> Result<()> {
         let _lock = self.hosts.lock_directory()?;
         let (status, base) = (self.settle_layout()?, self.get_layout());
-        self.distribute_builds(&base, &status, |host| plan.targets.values().any(|name| *name == host.name))?;
+        self.distribute_builds(&base, &status, |host| targets.values().any(|name| *name == host.name))?;
         self.publish_layout(base.clone(), &status);
         let mut layout = Layout::clone(&base);
-        for (&id, name) in &plan.targets {
+        for (&id, name) in targets {
             let array = &status.arrays[id.array];
             let current = &array.members[usize::from(id.slot)];
             // Since the plan, the slot's host may have returned, or a standby may have taken the slot.
@@ -167,19 +178,33 @@ impl Cluster {
         if layout.has_same_plan(&base) { Ok(()) } else { self.commit_layout(&base, layout, &status) }
     }
 
+    /// Returns the arrays of `plan` that still lack a read quorum and whose `dead_members` show no sign of life, and
+    /// why one is omitted. A host may have returned since `plan` was made, because the confirmation has no time limit.
+    fn recheck_plan(
+        &self,
+        plan: &RecoveryPlan,
+        status: &ClusterStatus,
+    ) -> (BTreeSet<usize>, Option<anyhow::Error>) {
+        let answers = match self.collect_slot_answers(status) {
+            Ok(answers) => answers,
+            Err(error) => return (BTreeSet::new(), Some(error)),
+        };
+        let (mut arrays, mut refusal) = (BTreeSet::new(), None);
+        for (&index, recovery) in &plan.arrays {
+            let array = &status.arrays[index];
+            if array.state > ArrayState::Degraded {
+                match check_dead_members(recovery, array, &answers) {
+                    Ok(()) => _ = arrays.insert(index),
+                    Err(error) => refusal = Some(error),
+                }
+            }
+        }
+        (arrays, refusal)
+    }
+
     /// One voter per array suffices, and the caller repeats this, so a host may fail.
-    /// An array gets no order while a host may run one of its `dead_members`. The error names such a member.
-    fn send_orders(&self, plan: &RecoveryPlan, status: &ClusterStatus) -> Result<()> {
+    fn send_orders(&self, plan: &RecoveryPlan, arrays: &BTreeSet<usize>, status: &ClusterStatus) {
         let clients = self.hosts.create_clients(|host| is_reachable(status, &host.name));
-        let mut arrays = BTreeSet::from_iter(
-            plan.arrays.keys().copied().filter(|&index| status.arrays[index].state > ArrayState::Degraded),
-        );
-        // A host may have returned since `plan` was made, because the confirmation has no time limit.
-        let (slot_answers, mut errors) = (self.collect_slot_answers(status)?, Vec::new());
-        arrays.retain(|&index| {
-            let result = check_dead_members(&plan.arrays[&index], &status.arrays[index], &slot_answers);
-            result.map_err(|error| errors.push(error)).is_ok()
-        });
         let request = ChangeRequest::GetVoterChallenges { arrays: arrays.clone() };
         let answers = query_hosts(clients.clone(), STATUS_TIMEOUT, move |client| {
             client.send_request::<Vec<VoterChallenge>>(Request::Change(request.clone()))
@@ -192,17 +217,17 @@ impl Cluster {
         query_hosts(clients, STATUS_TIMEOUT, move |client| {
             client.send_request::<()>(Request::Change(request.clone()))
         });
-        errors.pop().map_or(Ok(()), Err)
     }
 }
 
-/// Fails if a host may run a member that `recovery` would remove from the newest record.
+/// Fails if a member that `recovery` would remove from the newest record has a session, or a host may run it.
 fn check_dead_members(recovery: &ArrayRecovery, array: &ArrayStatus, answers: &[SlotStatus]) -> Result<()> {
-    (recovery.dead_members.iter())
+    let mut silent_members = (recovery.dead_members.iter())
         .filter(|dead| array.find_join_segment(dead.slot) == Some(dead.join_segment))
         .map(|dead| &array.members[usize::from(dead.slot)])
-        .filter(|member| !member.holds_slot())
-        .try_for_each(|silent_member| check_no_enclave(silent_member, answers))
+        .filter(|member| !member.holds_slot());
+    silent_members.clone().try_for_each(|silent_member| check_no_enclave(silent_member, answers))?;
+    silent_members.try_for_each(|member| check_no_session(array, member.get_id()))
 }
 
 fn plan_array(
@@ -218,7 +243,7 @@ fn plan_array(
         voter_count >= majority,
         "only {voter_count} voters reach each other, and only {majority} can prove which versions are the latest"
     );
-    ensure!(array.supports_majority_seal(), ramvault_protocol::RecoverError::Unsupported);
+    status.check_majority_seal(index)?;
     let mut dead_members = Vec::new();
     for member in array.members.iter().filter(|member| !member.holds_slot()) {
         let Some(join_segment) = array.find_join_segment(member.slot) else { continue };

@@ -7,7 +7,6 @@ use anyhow::{Result, ensure};
 
 use super::standbys::has_missing_member;
 use super::{Cluster, is_reachable};
-use crate::machines::check_machines;
 use crate::status::Presence;
 use crate::{ClusterStatus, Layout, SlotId};
 
@@ -34,7 +33,7 @@ impl Cluster {
                 || new.standbys.iter().any(|standby| !old.standbys.contains(standby))
             {
                 self.check_array_hosts(base, layout, status, index)?;
-                check_machines(&status.hosts)?;
+                status.check_machines()?;
             }
         }
         Ok(())

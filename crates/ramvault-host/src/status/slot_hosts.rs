@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{ArrayStatus, ClusterStatus, HostStatus, SlotStatus};
-use crate::machines::check_machines;
 use crate::placement::Location;
 use crate::{ArrayLayout, MemberLayout};
 
@@ -149,7 +148,7 @@ impl ClusterStatus {
                 host.name
             ));
         }
-        if let Err(error) = check_machines(&self.hosts) {
+        if let Err(error) = self.check_machines() {
             return Some(error.to_string());
         }
         let is_unlisted = |name: &&String| self.hosts.iter().all(|host| host.name != **name);

@@ -311,6 +311,11 @@ impl Enclave {
         }
     }
 
+    pub(super) fn set_domain(&self, domain: DomainId) {
+        let request = Request::Supervise { socket_name: None, domain: Some(domain) };
+        self.send_request(&mut self.state.lock(), RequestKind::Other, &request, &[]);
+    }
+
     /// The log shows a refusal.
     pub fn request_recovery(&self, order: &RecoverOrder) {
         self.send_request(

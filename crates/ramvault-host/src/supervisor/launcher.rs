@@ -27,7 +27,7 @@ use crate::{ClusterDirectory, HostConfig, KeyKind, SlotId};
 pub(super) struct Launcher {
     pub platform_key: PlatformKey,
     /// Absent in a local cluster, whose only domain has every slot.
-    pub domain: Option<DomainId>,
+    pub domain: Mutex<Option<DomainId>>,
     pub build_store: Mutex<BuildStore>,
     /// Absent if enclaves exit with this process.
     pub socket_names: Option<SocketNames>,
@@ -61,7 +61,7 @@ impl Launcher {
         let is_independent = lifetime == EnclaveLifetime::Independent;
         Ok(Self {
             platform_key: PlatformKey::from_bytes(*directory.load_secret_key(KeyKind::Platform)?),
-            domain: is_deployed.then(|| DomainId::from_name(&config.domain)),
+            domain: Mutex::new(is_deployed.then(|| DomainId::from_name(&config.domain))),
             build_store: Mutex::new(BuildStore::new(directory.clone())),
             socket_names: is_independent
                 .then(|| SocketNames::new_for_adoption(directory, host_name))
@@ -119,7 +119,7 @@ impl Launcher {
         let label = EnclaveLabel::new(id, certificate, listen_address);
         let socket_name = self.socket_names.as_ref().map(|names| names.create_enclave_name(&label));
         let enclave = Enclave::new(label, listen_address, socket_name, process, (socket, log));
-        enclave.boot(certificate, is_successor, self.domain);
+        enclave.boot(certificate, is_successor, *self.domain.lock());
         Ok(enclave)
     }
 

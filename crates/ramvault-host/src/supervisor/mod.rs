@@ -201,6 +201,7 @@ impl Supervisor {
     /// Makes the slots that `layout` gives this host the ones to run, and returns at once. Any other enclave
     /// is asked to leave until it exits, or until a later layout needs it again.
     pub(crate) fn apply_layout(&self, layout: &Layout) {
+        self.announce_generation(layout.generation);
         let arrays = layout.arrays.iter().map(|array| (array.genesis.compute_id(), Arc::new(array.clone())));
         let arrays: Vec<_> = arrays.collect();
         let own_slots = BTreeSet::from_iter(layout.get_host_slots(&self.config.name));
@@ -229,6 +230,16 @@ impl Supervisor {
                 slot.set_target(&member.certificate, Some(arrays[id.array].clone()));
             }
         });
+    }
+
+    /// The voters refuse an enclave that would change a slot's domain by an outdated `generation`.
+    fn announce_generation(&self, generation: u64) {
+        let mut current = self.shared.launcher.domain.lock();
+        if let Some(domain) = current.map(|old| old.with_generation(generation))
+            && current.replace(domain) != Some(domain)
+        {
+            self.shared.monitor.list_enclaves().iter().for_each(|enclave| enclave.set_domain(domain));
+        }
     }
 
     /// Asks every enclave to leave, with its array's entry of `margins`, and starts none until `undrain`.

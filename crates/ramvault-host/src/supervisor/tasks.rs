@@ -188,6 +188,8 @@ impl Shared {
             enclave.process.reap();
             return Err(error).context("cannot watch the process");
         }
+        // A layout may have arrived since its boot.
+        self.launcher.domain.lock().inspect(|&domain| enclave.set_domain(domain));
         let listen_address = enclave.listen_address();
         tracing::info!(array, slot, pid = enclave.pid(), release, %listen_address, "enclave started");
         Ok(enclave)
@@ -208,8 +210,9 @@ impl Shared {
         let (id, release) = (found.label.id, found.label.release);
         let context = || format!("cannot adopt the enclave of {id}");
         let array_id = found.find_array_id();
-        let enclave =
-            Arc::new(Enclave::adopt(found, array_id, self.ip, self.launcher.domain).with_context(context)?);
+        let enclave = Arc::new(
+            Enclave::adopt(found, array_id, self.ip, *self.launcher.domain.lock()).with_context(context)?,
+        );
         let mut table = self.table.lock();
         self.monitor.add_enclave(&enclave, &self.launcher).with_context(context)?;
         tracing::info!(array = id.array, slot = id.slot, pid = enclave.pid(), release, "enclave adopted");

@@ -5,7 +5,8 @@ use super::proposal_reasons::ProbeResult;
 use crate::{DomainId, Record, RecordFormat, Slot, SlotDomains, Timestamp};
 
 impl Member {
-    /// Sets the failure domain of this enclave's host. A voter then asks for a record that lists it.
+    /// Sets the failure domain of this enclave's host, also after each new layout. A voter then asks for a record that
+    /// lists its name.
     pub fn set_domain(&mut self, now: Timestamp, domain: DomainId) {
         (self.now, self.domain) = (now, Some(domain));
         self.request_domain_update();
@@ -15,7 +16,8 @@ impl Member {
     pub(super) fn request_domain_update(&mut self) {
         self.reasons.has_domain_update = self.is_listed()
             && self.supports_majority_seal()
-            && self.domain.is_some_and(|domain| self.record.domains.get_domain(self.slot) != Some(domain));
+            && self.domain.is_some()
+            && !self.record.domains.has_domain(self.slot, self.domain);
         if self.reasons.has_domain_update {
             self.add_request();
         }
@@ -53,9 +55,10 @@ impl Member {
     /// be final. The limit does not apply to a promise: its member is there already, as after a merge of two domains.
     pub(super) fn update_domains(&self, record: &mut Record, probe: &ProbeResult) {
         for (slot, member) in self.record.iter_members() {
-            let domain = probe.domains.get_domain(slot);
-            if domain.is_some() && record.find_slot(member.key).is_some() {
-                record.domains.set_domain(slot, domain);
+            if let Some(domain) = probe.domains.get_domain(slot)
+                && record.find_slot(member.key).is_some()
+            {
+                record.domains.rename_domain(slot, domain);
             }
         }
         // A member of protocol version 5 would pass the record on without them.

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Output;
 
 use ramvault_harness::fleet::Fleet;
+use ramvault_host::Cluster;
 
 use crate::support::deployment::TestDeployment;
 use crate::support::privileges::{create_fleet, run_in_namespaces};
@@ -48,6 +49,39 @@ fn no_member_or_standby_is_placed_while_two_domains_share_a_machine() {
         fs::write(&path, text.replace("domain = \"h\"", "domain = \"a\"")).unwrap();
         assert_success(run_command(&fleet, "move", &move_arguments));
         wait_until("status succeeds", || run_command(&fleet, "status", &[]).status.success());
+    });
+}
+
+/// Creates a volume, moves the first `shared_count` hosts to one kernel, and ends the other hosts' daemons.
+fn start_with_shared_majority(domains: &[&str], shared_count: usize) -> Fleet {
+    let fleet = create_fleet(domains);
+    fleet.start_daemons().unwrap();
+    assert_success(run_command(&fleet, "create", &VOLUME));
+    fleet.machines.iter().for_each(|machine| machine.kill_daemon().unwrap());
+    for machine in &fleet.machines[..shared_count] {
+        fs::write(&machine.boot_id_path, "one kernel").unwrap();
+        machine.start_daemon().unwrap();
+        machine.wait_until_listening().unwrap();
+    }
+    fleet
+}
+
+#[test]
+fn silent_hosts_with_members_do_not_make_a_shared_machine_a_test() {
+    assert_reboot_refusal(&["a", "b", "c", "d", "e", "f", "g"], 5);
+}
+
+#[test]
+fn most_hosts_in_one_domain_do_not_make_their_machine_a_test() {
+    assert_reboot_refusal(&["a", "a", "a", "a", "a", "b", "c", "d", "e"], 5);
+}
+
+fn assert_reboot_refusal(domains: &[&str], shared_count: usize) {
+    run_in_namespaces(|| {
+        let fleet = start_with_shared_majority(domains, shared_count);
+        let result = Cluster::open(&fleet.operator_directory).unwrap().check_other_occupants(&["h0"]);
+        assert!(format!("{:#}", result.unwrap_err()).contains("another volume or host"));
+        assert!(!String::from_utf8_lossy(&run_command(&fleet, "status", &[]).stdout).contains("only a test"));
     });
 }
 

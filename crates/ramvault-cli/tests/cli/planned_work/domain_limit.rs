@@ -128,17 +128,32 @@ fn a_standby_in_a_full_domain_does_not_block_the_next_standby() {
     wait_for_warning(&cluster, "the daemon of host h13 has another failure domain than e");
 }
 
+/// Renames domain b in the files of `hosts` and of the operator.
+fn rename_domain<'a>(cluster: &TestCluster, hosts: impl Iterator<Item = &'a TestHost>) {
+    let host_paths = hosts.map(|host| host.directory().get_deployment_path());
+    for path in host_paths.chain([cluster.directory().join("hosts.toml")]) {
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"b\"", "\"x\"")).unwrap();
+    }
+    ["h4", "h5"].into_iter().for_each(|name| _ = assert_success(cluster.run(&["restart-host", name])));
+}
+
 #[test]
 fn a_renamed_domain_keeps_its_members_and_its_limit() {
     let (cluster, mut hosts) = start_with_retired_host();
     move_slots(&cluster, "h6", "h4");
     let pids = cluster.list_member_pids();
-    let host_paths = hosts.iter().map(|host| host.directory().get_deployment_path());
-    for path in host_paths.chain([cluster.directory().join("hosts.toml")]) {
-        fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"b\"", "\"x\"")).unwrap();
-    }
-    ["h4", "h5"].into_iter().for_each(|name| _ = assert_success(cluster.run(&["restart-host", name])));
+    rename_domain(&cluster, hosts.iter());
     assert_eq!(cluster.list_member_pids(), pids);
+    hosts[13].kill();
+    boot_without_peers(&mut hosts, 3);
+    assert_no_voter(&cluster, &hosts[3]);
+}
+
+#[test]
+fn a_retired_host_with_the_former_name_of_its_domain_becomes_no_fourth_voter() {
+    let (cluster, mut hosts) = start_with_retired_host();
+    move_slots(&cluster, "h6", "h4");
+    rename_domain(&cluster, hosts.iter().filter(|host| host.name != "h3"));
     hosts[13].kill();
     boot_without_peers(&mut hosts, 3);
     assert_no_voter(&cluster, &hosts[3]);

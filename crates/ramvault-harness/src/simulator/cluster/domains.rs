@@ -14,6 +14,12 @@ impl Cluster {
         self.set_domain_id(id, create_domain_id(domain_index));
     }
 
+    /// Tells an enclave with a domain that its host has applied the layout of `generation`.
+    pub fn set_layout_generation(&mut self, id: NodeId, generation: u64) {
+        let domain = self.get_oracle(self.get_array(id)).domains[&id.get_key()].with_generation(generation);
+        self.call_member(id, |member, now| member.set_domain(now, domain));
+    }
+
     /// Puts a new enclave into the domain of its slot. The initial members fill one domain after the other.
     pub(super) fn set_initial_domain(&mut self, id: NodeId, slot: Slot) {
         if self.config.has_domains {
@@ -32,7 +38,7 @@ impl Cluster {
     fn set_domain_id(&mut self, id: NodeId, domain: DomainId) {
         self.trace(format_args!("{} is in {domain:?}", self.nodes[id.0]));
         let (array, now) = (self.get_array(id), self.nodes[id.0].clock.get_time(self.now));
-        self.arrays[array].oracle.domains.insert(id.get_key(), domain);
+        self.arrays[array].oracle.domains.insert(id.get_key(), domain.with_generation(0));
         self.get_member_mut(id).0.set_domain(now, domain);
         self.schedule_timer(id);
     }
