@@ -163,6 +163,7 @@ fn a_recovery_keeps_the_table_of_a_ready_successor() {
     script.run_for(SETTLING_TIME);
     script.order_recovery(0, &dead_members);
     script.wait_until("the seal ends", has_majority_sealed);
+    script.run_for(SETTLING_TIME);
     if script.is_alive(successor) {
         script.set_route(0, 0, successor);
     } else {
