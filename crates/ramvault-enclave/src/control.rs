@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::client::{ControlClient, ControlError};
 pub use self::server::{create_array_socket_prefix, get_peer_credentials};
-pub use crate::survey::{PeerAnswer, PeerView};
+pub use ramvault_protocol::{PeerAnswer, PeerView};
 
 /// The longest request or response line.
 pub const MAX_LINE_BYTES: usize = 128 * 1024;

@@ -10,7 +10,6 @@ mod log;
 mod memory;
 mod scheduling;
 mod service;
-mod survey;
 
 pub use available_memory::{CgroupCharge, read_available_bytes, read_uncharged_bytes};
 pub use event_loop::run_enclave;

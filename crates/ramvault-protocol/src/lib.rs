@@ -18,6 +18,7 @@ mod prefetch;
 mod record;
 mod recover_order;
 mod sector_set;
+mod service;
 mod shard_batch;
 pub mod volume;
 mod writer;
@@ -44,6 +45,7 @@ pub use message::{
 };
 pub use record::{Genesis, GenesisError, Occupancy, Owner, Record, RecordFormat};
 pub use recover_order::{RecoverError, RecoverOrder};
+pub use service::{Admission, JoinPolicy, PeerAnswer, PeerView, Service, Sessions};
 pub use shard_batch::{Content, SectorShards, ShardBatch};
 pub use writer::{ArrayWriter, EncodeJob, EncodedEntry, WriterConfig, WriterSetup};
 

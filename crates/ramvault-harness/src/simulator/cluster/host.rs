@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ramvault_protocol::{
-    CellLayout, Identity, Member, MemberSetup, Peer, PrefillKind, PrefillStatus, Release, SectorIndex, Slot,
-    SlotSet, Timestamp,
+    CellLayout, Identity, JoinPolicy, Member, MemberSetup, Peer, PrefillKind, PrefillStatus, Release,
+    SectorIndex, Service, Slot, SlotSet, Timestamp,
 };
 
 use super::node::{Node, Process};
@@ -40,21 +40,28 @@ impl Cluster {
         id
     }
 
-    pub(super) fn add_member(&mut self, array: usize, slot: Slot, release: Release) -> NodeId {
+    pub(super) fn add_member(
+        &mut self,
+        array: usize,
+        slot: Slot,
+        release: Release,
+        policy: JoinPolicy,
+    ) -> NodeId {
         let identity = Identity { key: NodeId(self.nodes.len()).get_key(), release };
         let genesis = self.arrays[array].genesis.clone();
         let memory = Box::new(vec![0; Member::get_table_bytes(&genesis)]);
         let (seed, config) = (self.random.draw_bytes(), self.config.member.clone());
         let setup = MemberSetup { genesis, identity, slot, memory, seed, config };
-        let member = Box::new(Member::new(setup, Timestamp::ZERO).expect("the setup must be valid"));
+        let service =
+            Box::new(Service::new(setup, policy, Timestamp::ZERO).expect("the setup must be valid"));
         if self.config.version_5_slots.contains(slot) && release <= self.config.founder_release {
             self.arrays[array].oracle.version_5_keys.insert(identity.key);
         }
-        let view_index = self.arrays[array].oracle.add_member(identity.key, slot, &member);
+        let view_index = self.arrays[array].oracle.add_member(identity.key, slot, service.get_member());
         let id = self.add_node(Node::new(
             array,
             Peer::Member(identity),
-            Process::Member { member, slot, view_index },
+            Process::Member { service, slot, view_index },
         ));
         self.set_initial_domain(id, slot);
         id
@@ -62,7 +69,12 @@ impl Cluster {
 
     /// Starts a blank enclave that can send, but does not answer at the slot's address.
     pub fn start_clone(&mut self, array: usize, slot: usize, release: Release) -> NodeId {
-        let node = self.add_member(array, Slot(slot as u8), release);
+        self.start_joiner(array, slot, release, JoinPolicy::default())
+    }
+
+    fn start_joiner(&mut self, array: usize, slot: usize, release: Release, policy: JoinPolicy) -> NodeId {
+        let node = self.add_member(array, Slot(slot as u8), release, policy);
+        self.connect_member(node, Slot(slot as u8));
         self.arrays[array].oracle.finish_step();
         node
     }
@@ -109,11 +121,6 @@ impl Cluster {
         self.sender_routes.push((sender, Slot(slot as u8), node));
     }
 
-    /// Sets what the member tells signers about its owner's session, which the host can close at will.
-    pub fn set_owner_connected(&mut self, id: NodeId, is_connected: bool) {
-        self.get_member_mut(id).0.set_owner_connected(is_connected);
-    }
-
     /// Passes on a request that the release key has signed.
     pub fn request_min_release(&mut self, id: NodeId, min_release: Release) {
         self.trace(format_args!("{} min_release {min_release}", self.nodes[id.0]));
@@ -132,20 +139,9 @@ impl Cluster {
         self.call_member(id, |member, now| member.request_handover(now, margin));
     }
 
-    /// The simulated network has no sessions. The caller must deliver no message of `slots` to `id` after this.
-    pub fn set_disconnected_slots(&mut self, id: NodeId, slots: SlotSet) {
-        self.call_member(id, |member, _| member.set_disconnected_slots(slots));
-    }
-
-    /// The simulated network delivers whole messages. This tells `id` that a part of one has arrived from `senders`.
-    pub fn set_sending_peers(&mut self, id: NodeId, senders: &[NodeId]) {
-        self.call_member(id, |member, _| member.set_sending_peers(senders.iter().map(|node| node.get_key())));
-    }
-
     pub(super) fn call_member(&mut self, id: NodeId, call: impl FnOnce(&mut Member, Timestamp)) {
-        let node = &mut self.nodes[id.0];
-        if let (Process::Member { member, .. }, true) = (&mut node.process, node.is_alive) {
-            call(member, node.clock.get_time(self.now));
+        if self.is_alive(id) && self.get_slot(id).is_some() {
+            self.call_service(id, |service, now, _| call(service.get_member_mut(), now));
             self.drain_outputs(id);
         }
     }
@@ -158,16 +154,24 @@ impl Cluster {
         release: Release,
         kind: PrefillKind,
     ) -> NodeId {
-        let node = self.add_member(array, Slot(slot as u8), release);
+        let node = self.start_joiner(
+            array,
+            slot,
+            release,
+            JoinPolicy { prefill: Some(kind), ..JoinPolicy::default() },
+        );
         self.trace(format_args!("{} prefill as {kind:?}", self.nodes[node.0]));
-        self.call_member(node, |member, _| member.start_prefill(kind));
+        self.drain_outputs(node);
         node
     }
 
     /// Tells the blank enclave `id` which members of its slot its host has seen exit.
     pub fn set_dead_members(&mut self, id: NodeId, dead_members: &[NodeId], kind: PrefillKind) {
         let keys = dead_members.iter().map(|node| node.get_key()).collect();
-        self.call_member(id, |member, now| member.set_dead_members(now, keys, kind));
+        if self.is_alive(id) {
+            self.call_service(id, |service, now, _| service.set_dead_members(now, keys, kind));
+            self.drain_outputs(id);
+        }
     }
 
     /// Returns `None` unless `id` is a live candidate.
@@ -178,9 +182,8 @@ impl Cluster {
     /// Starts the blank enclave of a `move`, which replaces the slot's member only with `margin`.
     pub fn start_successor(&mut self, array: usize, slot: usize, margin: u8) -> NodeId {
         let record = self.get_record(array).clone();
-        let node = self.start_clone(array, slot, record.min_release);
-        self.get_member_mut(node).0.set_incumbent(record.slots[slot].join_segment, margin);
-        node
+        let incumbent = Some((record.slots[slot].join_segment, margin));
+        self.start_joiner(array, slot, record.min_release, JoinPolicy { incumbent, ..JoinPolicy::default() })
     }
 
     /// Gives a joiner its share of the host's repair budget. The limit expires unless it is repeated.
@@ -348,7 +351,7 @@ impl Cluster {
 
     pub(super) fn get_member_mut(&mut self, id: NodeId) -> (&mut Member, usize) {
         match &mut self.nodes[id.0].process {
-            Process::Member { member, view_index, .. } => (member, *view_index),
+            Process::Member { service, view_index, .. } => (service.get_member_mut(), *view_index),
             Process::Writer(_) => panic!("{id:?} is a writer, expected a member"),
         }
     }

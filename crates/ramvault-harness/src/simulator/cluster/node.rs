@@ -3,7 +3,9 @@
 use std::fmt;
 use std::time::Duration;
 
-use ramvault_protocol::{ArrayWriter, EncodeJob, Member, NodeKey, Peer, Role, Slot, Timestamp, Transmit};
+use ramvault_protocol::{ArrayWriter, EncodeJob, NodeKey, Peer, Role, Service, Slot, Timestamp, Transmit};
+
+use super::sessions::ScriptedSessions;
 
 /// Names one process for its whole life. A restart creates a new one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,7 +69,7 @@ impl Clock {
 }
 
 pub(super) enum Process {
-    Member { member: Box<Member>, slot: Slot, view_index: usize },
+    Member { service: Box<Service>, slot: Slot, view_index: usize },
     Writer(Box<ArrayWriter>),
 }
 
@@ -83,6 +85,7 @@ pub(super) struct Node {
     pub may_store_shards: bool,
     /// A writer's entries that another thread is encoding.
     pub encode_jobs: Vec<EncodeJob>,
+    pub sessions: ScriptedSessions,
 }
 
 impl Node {
@@ -96,6 +99,7 @@ impl Node {
             last_timeout: Default::default(),
             may_store_shards: false,
             encode_jobs: Vec::new(),
+            sessions: ScriptedSessions::default(),
         }
     }
 
@@ -107,19 +111,19 @@ impl Node {
     }
 
     pub fn is_retired(&self) -> bool {
-        matches!(&self.process, Process::Member { member, .. } if member.role() == Role::Retired)
+        matches!(&self.process, Process::Member { service, .. } if service.get_member().role() == Role::Retired)
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         match &self.process {
-            Process::Member { member, .. } => member.poll_timeout(),
+            Process::Member { service, .. } => service.poll_timeout(),
             Process::Writer(writer) => writer.poll_timeout(),
         }
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         match &mut self.process {
-            Process::Member { member, .. } => member.poll_transmit(),
+            Process::Member { service, .. } => service.poll_transmit(),
             Process::Writer(writer) => writer.poll_transmit(),
         }
     }

@@ -14,7 +14,7 @@ impl Cluster {
     pub fn set_exited_members(&mut self, id: NodeId, members: &[NodeId]) {
         let (array, keys) = (self.get_array(id), Vec::from_iter(members.iter().map(|node| node.get_key())));
         self.arrays[array].oracle.observe_exit_claims(&keys);
-        self.get_member_mut(id).0.set_exited_members(keys);
+        self.call_service(id, |service, _, _| service.set_exited_members(keys));
     }
 
     /// Returns the newest record that a live member has installed, which is what an operator sees.

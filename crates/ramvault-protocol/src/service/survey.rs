@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use ramvault_protocol::message::Body;
-use ramvault_protocol::{Message, Peer, Record, Slot, SlotSet, Timestamp, Transmit};
-use ramvault_transport::{EndpointMut, EndpointRef};
 use serde::{Deserialize, Serialize};
+
+use super::Sessions;
+use crate::message::Body;
+use crate::{Message, Peer, Record, Slot, SlotSet, Timestamp, Transmit};
 
 /// No proposal uses this id, so the member ignores the replies.
 const SURVEY_PROBE_ID: u64 = u64::MAX;
@@ -32,28 +33,26 @@ pub struct PeerAnswer {
 }
 
 #[derive(Default)]
-pub(crate) struct Survey {
+pub(super) struct Survey {
     /// At most one per slot.
     answers: Vec<(Timestamp, PeerAnswer)>,
 }
 
 impl Survey {
     /// Forgets the earlier answers of `slots`, whose members may have died since.
-    pub(crate) fn send_probes(
+    pub(super) fn create_probes(
         &mut self,
-        now: Timestamp,
         slots: SlotSet,
         record: &Record,
-        endpoint: &mut EndpointMut<'_>,
-    ) {
+    ) -> impl Iterator<Item = Transmit> {
         self.answers.retain(|(_, answer)| !slots.contains(answer.slot));
-        for destination in slots.iter().filter_map(|slot| record.get_destination(slot)) {
+        slots.iter().filter_map(|slot| record.get_destination(slot)).map(|destination| {
             let body = Body::Probe { probe_id: SURVEY_PROBE_ID };
-            endpoint.send(now, &Transmit { destination, message: Message { segment: record.segment, body } });
-        }
+            Transmit { destination, message: Message { segment: record.segment, body } }
+        })
     }
 
-    pub(crate) fn observe_message(&mut self, now: Timestamp, from: Peer, message: &Message, record: &Record) {
+    pub(super) fn observe_message(&mut self, now: Timestamp, from: Peer, message: &Message, record: &Record) {
         if let (
             Peer::Member(identity),
             &Body::ProbeReply { probe_id: SURVEY_PROBE_ID, progress, is_damaged, .. },
@@ -67,8 +66,8 @@ impl Survey {
         }
     }
 
-    pub(crate) fn get_view(&self, now: Timestamp, record: &Record, endpoint: &EndpointRef<'_>) -> PeerView {
-        let connected = record.iter_members().filter(|(_, identity)| endpoint.has_session(identity.key));
+    pub(super) fn get_view(&self, now: Timestamp, record: &Record, sessions: &impl Sessions) -> PeerView {
+        let connected = record.iter_members().filter(|(_, identity)| sessions.has_session(identity.key));
         let recent = self.answers.iter().filter(|(time, _)| now < *time + ANSWER_LIFETIME);
         PeerView {
             connected: connected.map(|(slot, _)| slot).collect(),
