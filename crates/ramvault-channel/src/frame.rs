@@ -16,7 +16,8 @@ pub const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + 64;
 /// The largest frame body before a session exists. Hardware quotes have about 5 KB.
 pub const MAX_HANDSHAKE_FRAME_BYTES: usize = 16 * 1024;
 
-pub(crate) const PREAMBLE_BYTES: usize = 42;
+/// The size of a [`Preamble`], with the frame's kind.
+pub const PREAMBLE_BYTES: usize = 42;
 const MAGIC: [u8; 4] = *b"RMVT";
 const CLIENT_SLOT: u8 = 0xff;
 const CHECKSUM_BYTES: usize = 8;

@@ -22,8 +22,8 @@ pub use attestation::{
     SimulatedPlatform,
 };
 pub use frame::{
-    FrameKind, LENGTH_BYTES, MAX_FRAME_BYTES, MAX_HANDSHAKE_FRAME_BYTES, Preamble, VersionRange,
-    decode_refusal, encode_refusal,
+    FrameKind, LENGTH_BYTES, MAX_FRAME_BYTES, MAX_HANDSHAKE_FRAME_BYTES, PREAMBLE_BYTES, Preamble,
+    VersionRange, decode_refusal, encode_refusal,
 };
 pub use handshake::{HandshakeError, Initiator, accept_hello};
 pub use keys::{

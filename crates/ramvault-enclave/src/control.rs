@@ -7,6 +7,7 @@
 
 mod client;
 mod connection;
+pub(crate) mod join_gate;
 pub(crate) mod server;
 
 use std::fmt;
@@ -32,6 +33,8 @@ pub const MAX_POLLING_TIME: Duration = Duration::from_secs(1);
 pub const MAX_MEMBERS: usize = 256;
 /// The length of [`MemberList::ended`].
 pub const MAX_ENDED_MEMBERS: usize = 128;
+/// The largest [`Request::SetLaneCount`].
+pub const MAX_LANES: u8 = 16;
 /// A successor listens at its spare and at its primary address.
 pub const MAX_LISTENERS: usize = 2;
 /// An enclave answers this many queued requests before a member that may join runs again.
@@ -48,6 +51,9 @@ pub enum Request {
         #[serde(default)]
         domain: Option<DomainId>,
     },
+    /// Sets the number of threads that run members, before the first assignment. It is a power of two, by default 1.
+    /// More lanes refill faster, and each needs its own sessions and packets (`journal/shared-enclaves.md`).
+    SetLaneCount(u8),
     /// Binds a listener; TCP port 0 picks a port. Answered with [`Response::Listening`].
     Listen(Address),
     /// Closes one of two listeners. Its sessions stay.
@@ -255,8 +261,11 @@ pub struct EnclaveStatus {
     #[serde(default)]
     pub has_owner_timed_out: bool,
     pub table_bytes: u64,
+    /// Where the table is in the enclave's memory. The cells are encrypted and tagged, and fault tests change them.
+    #[serde(default)]
+    pub table_address: u64,
     pub memory_lock: MemoryLock,
-    /// Iterations of the event loop that followed a sleep.
+    /// Iterations of the member's lane that followed a sleep.
     pub wakeup_count: u64,
     pub peers: PeerView,
     /// Whether the enclave is a candidate for an occupied slot, or is blank and its record lists a member that
@@ -314,6 +323,10 @@ pub enum RequestError {
     AlreadyListening { address: Address },
     #[error("cannot close the listener at {address}: it does not exist, or is the enclave's only one")]
     CannotCloseListener { address: Address },
+    #[error(
+        "lane_count {lane_count} is not a power of two up to {MAX_LANES}, or follows the first assignment"
+    )]
+    InvalidLaneCount { lane_count: u8 },
     #[error("the enclave already has {MAX_MEMBERS} members")]
     TooManyMembers,
     #[error("the enclave has no member {key}: it has ended, or was never created")]
@@ -345,4 +358,10 @@ pub enum RequestError {
     UnsignedOrder { min_release: Release },
     #[error(transparent)]
     InvalidRecoverOrder(RecoverError),
+}
+
+impl RequestError {
+    pub(crate) fn from_system_call(operation: String, error: std::io::Error) -> Self {
+        Self::SystemCall { operation, cause: error.to_string() }
+    }
 }

@@ -1,15 +1,18 @@
-//! A storage enclave: one thread that runs a `Member` between its sockets and its table memory.
-//! The host starts the `ramvault-enclave` binary and drives it through [`control`].
+//! A storage enclave: a control thread, and lanes that run its members between their sockets and their tables.
+//! The host starts the `ramvault-enclave` binary and drives it through [`control`]. See `docs/enclave.md`.
 
+mod acceptor;
 mod available_memory;
 pub mod control;
+mod enclave;
 mod event_loop;
-mod listener;
+mod lane;
 mod listener_takeover;
 mod log;
+mod member_table;
 mod memory;
-mod scheduling;
-mod service;
+mod notice;
+mod table;
 
 pub use available_memory::{CgroupCharge, read_available_bytes, read_uncharged_bytes};
 pub use event_loop::run_enclave;

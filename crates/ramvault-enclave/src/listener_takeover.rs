@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use ramvault_protocol::Timestamp;
-use ramvault_transport::{Address, EndpointId, Transport};
+use ramvault_protocol::{NodeKey, Timestamp};
+use ramvault_transport::Address;
 
-use crate::listener::bind_listener;
+use crate::acceptor::Acceptor;
 
 /// The incumbent closes its listener within a millisecond of the swap, unless it is paused.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -14,53 +14,50 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 const CANDIDATE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub(crate) struct ListenerTakeover {
+    /// The enclave's only member.
+    pub(crate) member_key: NodeKey,
     address: Address,
-    pub(crate) retry_time: Option<Timestamp>,
+    is_candidate: bool,
+    retry_time: Timestamp,
     retry_delay: Duration,
-    /// It needs no timer, because a candidate repeats its request at least as often.
-    candidate_retry_time: Timestamp,
 }
 
 impl ListenerTakeover {
-    pub(crate) fn new(address: Address, transport: &mut Transport, id: EndpointId) -> Self {
-        transport.get_endpoint_mut(id).set_incumbent_address(Some(address.clone()));
+    pub(crate) fn new(member_key: NodeKey, address: Address, is_candidate: bool) -> Self {
         Self {
+            member_key,
             address,
-            retry_time: None,
+            is_candidate,
+            retry_time: Timestamp::ZERO,
             retry_delay: FIRST_RETRY_DELAY,
-            candidate_retry_time: Timestamp::ZERO,
         }
     }
 
-    /// Returns true once `transport` listens at the slot's address.
-    pub(crate) fn try_listen(
-        &mut self,
-        now: Timestamp,
-        is_candidate: bool,
-        transport: &mut Transport,
-        id: EndpointId,
-    ) -> bool {
-        let retry_time = if is_candidate { Some(self.candidate_retry_time) } else { self.retry_time };
-        self.retry_time.take_if(|_| is_candidate);
-        if retry_time.is_some_and(|retry_time| now < retry_time) {
+    pub(crate) fn set_candidate(&mut self, is_candidate: bool) {
+        (self.is_candidate, self.retry_time) = (is_candidate, Timestamp::ZERO);
+    }
+
+    pub(crate) fn get_retry_time(&self) -> Timestamp {
+        self.retry_time
+    }
+
+    /// Returns true once `acceptor` listens at the slot's address.
+    pub(crate) fn try_listen(&mut self, now: Timestamp, acceptor: &mut Acceptor) -> bool {
+        if now < self.retry_time {
             return false;
         }
-        let Err(error) = bind_listener(&self.address).and_then(|listener| transport.add_listener(listener))
-        else {
-            let previous_address = transport.iter_listen_addresses().next().cloned();
-            previous_address.map(|address| transport.remove_listener(&address));
-            transport.get_endpoint_mut(id).set_incumbent_address(None);
+        let Err(error) = acceptor.replace_listeners(&self.address) else {
             tracing::info!(address = %self.address, "listening at the slot's address");
             return true;
         };
-        if is_candidate {
-            self.candidate_retry_time = now + CANDIDATE_RETRY_DELAY;
+        if self.is_candidate {
+            self.retry_time = now + CANDIDATE_RETRY_DELAY;
             return false;
         }
         if self.retry_delay < MAX_RETRY_DELAY && self.retry_delay * 2 >= MAX_RETRY_DELAY {
             tracing::warn!(address = %self.address, %error, "cannot take over the slot's address yet");
         }
-        self.retry_time = Some(now + self.retry_delay);
+        self.retry_time = now + self.retry_delay;
         self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
         false
     }

@@ -1,4 +1,4 @@
-//! The enclave's log, which must never block its only thread.
+//! The enclave's log, which must never block a lane.
 
 use std::io::{self, Write};
 

@@ -174,7 +174,9 @@ fn the_threads_that_back_a_large_table_leave_no_arena() {
     cluster.kill_member(0, 0);
     cluster.wait_until_healthy();
     let read_status = |slot, field| read_process_number(cluster.get_pid(0, slot), "status", field).unwrap();
-    wait_until("the joiner's threads have exited", || read_status(0, "Threads:") == 1);
+    wait_until("the joiner's threads have exited", || {
+        read_status(0, "Threads:") == read_status(1, "Threads:")
+    });
     let extra_kilobytes = read_status(0, "VmSize:").saturating_sub(read_status(1, "VmSize:"));
     assert!(extra_kilobytes < 48 << 10, "the joiner maps {extra_kilobytes} kB more than a founder");
 }

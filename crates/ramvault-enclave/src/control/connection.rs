@@ -8,7 +8,10 @@ use mio::{Interest, Registry};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 
 use super::server::CONTROL_TOKEN;
-use super::{MAX_LINE_BYTES, Request, RequestError, Response};
+use super::{EndedMember, MAX_LINE_BYTES, Request, RequestError, Response};
+
+/// Several times the announcements of `MAX_MEMBERS` ends.
+const MAX_UNREAD_BYTES: usize = 1 << 20;
 
 pub(super) struct Connection {
     stream: UnixStream,
@@ -16,13 +19,21 @@ pub(super) struct Connection {
     /// The current line exceeded `MAX_LINE_BYTES`, and its start has been discarded.
     is_line_oversized: bool,
     output: Vec<u8>,
+    /// The host has sent `WatchMembers`.
+    is_watching: bool,
 }
 
 impl Connection {
     /// `stream` must be non-blocking.
     pub(super) fn new(mut stream: UnixStream, registry: &Registry) -> io::Result<Self> {
         registry.register(&mut stream, CONTROL_TOKEN, Interest::READABLE)?;
-        Ok(Self { stream, input: Vec::new(), is_line_oversized: false, output: Vec::new() })
+        Ok(Self {
+            stream,
+            input: Vec::new(),
+            is_line_oversized: false,
+            output: Vec::new(),
+            is_watching: false,
+        })
     }
 
     /// Handles at most one request.
@@ -32,7 +43,7 @@ impl Connection {
         handle_request: impl FnOnce(Request) -> Result<Response, RequestError>,
     ) -> io::Result<()> {
         if !self.output.is_empty() {
-            self.write_output()?;
+            self.flush_output(registry)?;
             registry.reregister(&mut self.stream, CONTROL_TOKEN, Interest::READABLE)?;
         }
         let Some(length) = self.input.iter().position(|byte| *byte == b'\n') else {
@@ -45,9 +56,27 @@ impl Connection {
         } else {
             serde_json::from_slice(&line).map_err(|error| error.to_string().chars().take(512).collect())
         };
+        self.is_watching |= matches!(request, Ok(Request::WatchMembers));
         let result = request.map_err(|cause| RequestError::Malformed { cause }).and_then(handle_request);
-        self.output = serde_json::to_vec(&result.unwrap_or_else(Response::Refused))?;
+        self.queue_response(&result.unwrap_or_else(Response::Refused));
+        self.flush_output(registry)
+    }
+
+    /// The next `exchange_line` writes it. A host that reads nothing loses its connection, and no announcement.
+    pub(super) fn announce_end(&mut self, ended: EndedMember) {
+        if self.output.len() > MAX_UNREAD_BYTES {
+            let _ = self.stream.shutdown(std::net::Shutdown::Both);
+        } else if self.is_watching {
+            self.queue_response(&Response::MemberEnded(ended));
+        }
+    }
+
+    fn queue_response(&mut self, response: &Response) {
+        serde_json::to_writer(&mut self.output, response).expect("a response is serializable");
         self.output.push(b'\n');
+    }
+
+    fn flush_output(&mut self, registry: &Registry) -> io::Result<()> {
         let result = self.write_output();
         if result.is_err() {
             registry.reregister(&mut self.stream, CONTROL_TOKEN, Interest::READABLE | Interest::WRITABLE)?;

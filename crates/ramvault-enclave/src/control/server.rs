@@ -7,10 +7,10 @@ use std::os::unix::net::{SocketAddr, UnixStream};
 
 use mio::net::UnixListener;
 use mio::{Interest, Registry, Token};
-use ramvault_protocol::ArrayId;
+use ramvault_protocol::{ArrayId, Slot};
 
 use super::connection::Connection;
-use super::{MemberRequest, Request, RequestError, Response};
+use super::{EndedMember, MemberRequest, Request, RequestError, Response};
 
 pub(crate) const CONTROL_TOKEN: Token = Token(usize::MAX);
 /// Further connections are closed at once. A host needs one.
@@ -20,8 +20,8 @@ pub(crate) struct ControlServer {
     /// Oldest first, so that an earlier host's requests precede those of its successor.
     connections: Vec<Connection>,
     listener: Option<UnixListener>,
-    /// It accepts nothing. See [`create_array_socket_prefix`].
-    array_listener: Option<UnixListener>,
+    /// One for each assigned member. They accept nothing. See [`create_array_socket_prefix`].
+    array_listeners: Vec<(ArrayId, UnixListener)>,
 }
 
 /// The result of one step of the server.
@@ -30,7 +30,7 @@ pub(crate) enum ControlState {
     /// Call again without waiting for an event.
     Ready,
     Blocked,
-    /// Call again after any event or timer. No event announces a connection that could not be accepted.
+    /// Call again soon. No event announces a connection that could not be accepted.
     Retrying,
     /// The enclave must exit.
     Closed,
@@ -40,30 +40,32 @@ impl ControlServer {
     pub(crate) fn new(stream: UnixStream, registry: &Registry) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
         let connection = Connection::new(mio::net::UnixStream::from_std(stream), registry)?;
-        Ok(Self { connections: vec![connection], listener: None, array_listener: None })
+        Ok(Self { connections: vec![connection], listener: None, array_listeners: Vec::new() })
     }
 
-    /// Handles at most one request or connection, so that the host cannot starve the member.
+    /// Handles at most one request or connection.
     pub(crate) fn serve_request(
         &mut self,
         registry: &Registry,
-        mut is_assigned: bool,
+        has_assigned_member: bool,
         mut handle_request: impl FnMut(Request) -> Result<Response, RequestError>,
     ) -> ControlState {
-        let mut idle_state = ControlState::Blocked;
+        let (mut idle_state, mut has_new_member) = (ControlState::Blocked, false);
         for index in 0..self.connections.len() {
             let result = self.connections[index].exchange_line(registry, |request| match request {
                 Request::Supervise { socket_name: Some(ref name), .. } => {
                     self.listener = Some(bind_listener(name, registry)?);
                     handle_request(request)
                 }
-                Request::ForBootMember(MemberRequest::Assign(ref assignment)) => {
-                    let array_id = assignment.genesis.compute_id();
+                Request::ForBootMember(MemberRequest::Assign(ref assignment))
+                | Request::ForMember { request: MemberRequest::Assign(ref assignment), .. } => {
+                    let (array_id, slot) = (assignment.genesis.compute_id(), assignment.slot);
                     let response = handle_request(request)?;
-                    is_assigned = true;
+                    has_new_member = true;
                     // Without it, a later host only cannot replace this enclave while it hangs.
-                    self.array_listener =
-                        self.listener.as_ref().and_then(|listener| publish_array(listener, array_id));
+                    let listener =
+                        self.listener.as_ref().and_then(|listener| publish_array(listener, array_id, slot));
+                    self.array_listeners.extend(listener.map(|listener| (array_id, listener)));
                     Ok(response)
                 }
                 request => handle_request(request),
@@ -76,8 +78,12 @@ impl ControlServer {
                 ) => {
                     self.connections.remove(index);
                     // A host that starts could miss an enclave that is still booting.
-                    let can_be_adopted = is_assigned && self.listener.is_some();
-                    return if can_be_adopted { ControlState::Ready } else { ControlState::Closed };
+                    let is_needed = has_assigned_member || has_new_member || self.has_connection();
+                    return if is_needed && self.listener.is_some() {
+                        ControlState::Ready
+                    } else {
+                        ControlState::Closed
+                    };
                 }
                 // Such as `ENOBUFS`.
                 Err(_) => idle_state = ControlState::Retrying,
@@ -88,6 +94,16 @@ impl ControlServer {
             Err(io::ErrorKind::WouldBlock) => idle_state,
             Err(_) => ControlState::Retrying,
         }
+    }
+
+    pub(crate) fn has_connection(&self) -> bool {
+        !self.connections.is_empty()
+    }
+
+    /// Call `serve_request` next.
+    pub(crate) fn announce_end(&mut self, ended: EndedMember) {
+        self.array_listeners.retain(|(array_id, _)| ended.array.is_none_or(|(other, _)| other != *array_id));
+        self.connections.iter_mut().for_each(|connection| connection.announce_end(ended));
     }
 
     /// An abstract socket has no permissions, so this checks the peer's user.
@@ -102,17 +118,17 @@ impl ControlServer {
     }
 }
 
-/// An assigned enclave listens at this abstract name, followed by its array's id, so that a host can identify it
-/// while it hangs. `socket_name` is that of its control socket, whose last field is random.
+/// For each assigned member, an enclave listens at this abstract name followed by `SLOT/ARRAY_ID`, so that a host can
+/// identify it while it hangs. Release 0.3.0 omits `SLOT/`. `socket_name` is that of its control socket, whose last field is random.
 pub fn create_array_socket_prefix(socket_name: &str) -> String {
     format!("ramvault-array/{}/", socket_name.rsplit('/').next().unwrap_or_default())
 }
 
-fn publish_array(listener: &UnixListener, array_id: ArrayId) -> Option<UnixListener> {
+fn publish_array(listener: &UnixListener, array_id: ArrayId, slot: Slot) -> Option<UnixListener> {
     let address = listener.local_addr().ok()?;
     let prefix = create_array_socket_prefix(str::from_utf8(address.as_abstract_name()?).ok()?);
     let digits = String::from_iter(array_id.0.map(|byte| format!("{byte:02x}")));
-    UnixListener::bind_addr(&SocketAddr::from_abstract_name(prefix + &digits).ok()?).ok()
+    UnixListener::bind_addr(&SocketAddr::from_abstract_name(format!("{prefix}{slot}/{digits}")).ok()?).ok()
 }
 
 fn bind_listener(name: &str, registry: &Registry) -> Result<UnixListener, RequestError> {

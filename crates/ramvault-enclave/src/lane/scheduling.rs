@@ -1,4 +1,4 @@
-//! Whether the enclave's thread polls or sleeps (`journal/polling-and-affinity.md`).
+//! Whether a lane polls or sleeps (`journal/polling-and-affinity.md`), and when its burst of traffic has ended.
 
 use std::time::{Duration, Instant};
 
@@ -14,8 +14,19 @@ const CONTENTION_BACKOFF: Duration = Duration::from_millis(20);
 /// short. Waking it from each would cost the senders more than it saves (`journal/refill.md`).
 const SATURATED_BYTES_PER_S: f64 = 5e8;
 
+/// A burst has ended once the next `BURST_BYTES` have taken this long. The lane cannot wait for silence, because the
+/// scrub never stops. The delay exceeds the transport's buffer release delay.
+const BURST_TIMEOUT: Duration = Duration::from_secs(3);
+const BURST_BYTES: u64 = 256 << 10;
+/// This fraction of the tables replaces `BURST_BYTES` if it is more. The default scrub moves 1/160 in `BURST_TIMEOUT`.
+const BURST_TABLE_DIVISOR: u64 = 64;
+
 pub(crate) struct Scheduling {
-    polling_time: Duration,
+    /// The sum over the lane's members.
+    pub table_bytes: u64,
+    burst_deadline: Option<Timestamp>,
+    /// The traffic counter when `burst_deadline` was last set.
+    burst_traffic_bytes: u64,
     polling_deadline: Timestamp,
     last_message_time: Timestamp,
     contended_until: Timestamp,
@@ -25,9 +36,11 @@ pub(crate) struct Scheduling {
 }
 
 impl Scheduling {
-    pub fn new(now: Timestamp, polling_time: Duration) -> Self {
+    pub fn new(now: Timestamp) -> Self {
         Self {
-            polling_time,
+            table_bytes: 0,
+            burst_deadline: None,
+            burst_traffic_bytes: 0,
             polling_deadline: now,
             last_message_time: now,
             contended_until: now,
@@ -37,10 +50,10 @@ impl Scheduling {
     }
 
     /// Polls only after a gap that polling would have covered, so a member with sparse traffic sleeps.
-    pub fn record_client_message(&mut self, now: Timestamp) {
+    pub fn record_client_message(&mut self, now: Timestamp, polling_time: Duration) {
         let gap = now.saturating_sub(std::mem::replace(&mut self.last_message_time, now));
-        if !gap.is_zero() && gap <= self.polling_time {
-            self.polling_deadline = now + self.polling_time;
+        if !gap.is_zero() && gap <= polling_time {
+            self.polling_deadline = now + polling_time;
         }
     }
 
@@ -59,7 +72,8 @@ impl Scheduling {
     }
 
     /// `traffic_bytes` is the total sent and received. A window is judged before it ends.
-    pub fn record_traffic(&mut self, now: Timestamp, traffic_bytes: u64) {
+    /// Returns whether a burst is active, if that has changed.
+    pub fn record_traffic(&mut self, now: Timestamp, traffic_bytes: u64) -> Option<bool> {
         let elapsed = now.saturating_sub(self.window_start.0);
         let bytes_per_s =
             (traffic_bytes - self.window_start.1) as f64 / elapsed.max(RATE_WINDOW).as_secs_f64();
@@ -69,6 +83,16 @@ impl Scheduling {
         if bytes_per_s > SATURATED_BYTES_PER_S {
             self.saturated_until = now + 2 * RATE_WINDOW;
         }
+        if traffic_bytes >= self.burst_traffic_bytes + BURST_BYTES.max(self.table_bytes / BURST_TABLE_DIVISOR)
+        {
+            self.burst_traffic_bytes = traffic_bytes;
+            return self.burst_deadline.replace(now + BURST_TIMEOUT).is_none().then_some(true);
+        }
+        self.burst_deadline.take_if(|deadline| *deadline <= now).map(|_| false)
+    }
+
+    pub fn get_burst_deadline(&self) -> Option<Timestamp> {
+        self.burst_deadline
     }
 }
 
@@ -78,7 +102,7 @@ mod tests {
 
     #[test]
     fn polls_while_saturated_and_sleeps_soon_after() {
-        let mut scheduling = Scheduling::new(Timestamp::ZERO, Duration::ZERO);
+        let mut scheduling = Scheduling::new(Timestamp::ZERO);
         for (time_ms, traffic_mb, is_polling) in
             [(20, 5, false), (40, 25, true), (60, 25, true), (80, 25, false)]
         {
@@ -90,10 +114,10 @@ mod tests {
 
     #[test]
     fn polls_only_after_a_gap_that_polling_would_have_covered() {
-        let mut scheduling = Scheduling::new(Timestamp::ZERO, Duration::from_secs(1));
+        let mut scheduling = Scheduling::new(Timestamp::ZERO);
         for (time_ms, is_polling) in [(0, false), (600, true), (1300, true), (2400, false)] {
             let now = Duration::from_millis(time_ms);
-            scheduling.record_client_message(now);
+            scheduling.record_client_message(now, Duration::from_secs(1));
             assert_eq!(scheduling.is_polling(now), is_polling, "at {time_ms} ms");
         }
     }

@@ -1,0 +1,146 @@
+//! The mapping that holds one member's cells: its creation, its population and its wipe.
+
+use std::io;
+use std::sync::{Arc, PoisonError, RwLock};
+
+use memmap2::{Advice, MmapMut};
+use ramvault_codec::wipe;
+use rustix::mm::madvise;
+
+use crate::control::RequestError;
+
+const MAX_POPULATE_THREADS: usize = 3;
+const MIN_BYTES_PER_POPULATE_THREAD: usize = 256 << 20;
+const POPULATE_STACK_BYTES: usize = 64 << 10;
+/// One huge page. Each call holds the address space's lock, for which a lane's heap may wait.
+const STEP_BYTES: usize = 2 << 20;
+
+/// Dropping it wipes the cells, whatever state their member is in.
+pub(crate) struct Table {
+    mapping: MmapMut,
+    range: TableRange,
+}
+
+/// The addresses of a [`Table`], which may have been dropped since.
+#[derive(Clone)]
+pub(crate) struct TableRange {
+    pub(crate) address: usize,
+    byte_count: usize,
+    /// A reader keeps the table mapped.
+    is_mapped: Arc<RwLock<bool>>,
+}
+
+impl Table {
+    /// Maps zeroed memory in constant time. The kernel backs each page when it is first written.
+    pub(crate) fn map(table_bytes: u64) -> Result<Self, RequestError> {
+        let mapping = MmapMut::map_anon(table_bytes as usize)
+            .and_then(|mapping| mapping.advise(Advice::DontDump).map(|()| mapping))
+            .map_err(|error| {
+                RequestError::from_system_call(format!("map a table of {table_bytes} bytes"), error)
+            })?;
+        // The host disables huge pages for itself, and this process inherits that.
+        let result = rustix::thread::disable_transparent_huge_pages(false).map_err(io::Error::from);
+        if let Err(error) = result.and_then(|()| mapping.advise(Advice::HugePage)) {
+            tracing::info!(%error, "the table uses small pages");
+        }
+        let (address, byte_count) = (mapping.as_ptr().expose_provenance(), mapping.len());
+        Ok(Self {
+            mapping,
+            range: TableRange { address, byte_count, is_mapped: Arc::new(RwLock::new(true)) },
+        })
+    }
+
+    pub(crate) fn get_range(&self) -> TableRange {
+        self.range.clone()
+    }
+}
+
+impl AsRef<[u8]> for Table {
+    fn as_ref(&self) -> &[u8] {
+        &self.mapping
+    }
+}
+
+impl AsMut<[u8]> for Table {
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.mapping
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        *self.range.is_mapped.write().unwrap_or_else(PoisonError::into_inner) = false;
+        for step in self.mapping.chunks_mut(STEP_BYTES) {
+            wipe_written_pages(step);
+            // One `munmap` of all pages would hold the address space's lock until the last is freed.
+            // SAFETY: `step` is borrowed exclusively, and holds only zeros before and after the call.
+            let _ = unsafe {
+                madvise(step.as_mut_ptr().cast(), step.len(), rustix::mm::Advice::LinuxDontneedLocked)
+            };
+        }
+    }
+}
+
+/// `bytes` starts at a page. Writing to any other page would make the kernel allocate it.
+fn wipe_written_pages(bytes: &mut [u8]) {
+    let page_bytes = rustix::param::page_size();
+    // After a failure of `mincore`, each page counts as resident.
+    let mut residency = vec![1; bytes.len().div_ceil(page_bytes)];
+    // SAFETY: `residency` has one byte for each page of `bytes`.
+    unsafe { libc::mincore(bytes.as_mut_ptr().cast(), bytes.len(), residency.as_mut_ptr()) };
+    for (page, flags) in bytes.chunks_mut(page_bytes).zip(residency) {
+        if flags & 1 == 1 && page.iter().fold(0, |union, byte| union | byte) != 0 {
+            wipe(page);
+        }
+    }
+}
+
+impl TableRange {
+    /// Has the kernel back the table in ascending order, so that its lane takes no page faults. They otherwise take
+    /// half of a joiner's time (journal/refill.md).
+    pub(crate) fn populate_in_background(&self) {
+        let thread_count = (self.byte_count / MIN_BYTES_PER_POPULATE_THREAD).clamp(1, MAX_POPULATE_THREADS);
+        for thread_index in 0..thread_count {
+            let range = self.clone();
+            let mut offsets =
+                (0..self.byte_count).step_by(STEP_BYTES).skip(thread_index).step_by(thread_count);
+            // After any failure, the remaining pages are backed when they are first written.
+            let builder =
+                std::thread::Builder::new().name("populate".to_owned()).stack_size(POPULATE_STACK_BYTES);
+            let _ = builder.spawn(move || offsets.try_for_each(|offset| range.populate_step(offset)));
+        }
+    }
+
+    fn populate_step(&self, offset: usize) -> Option<()> {
+        let _guard = self.is_mapped.read().ok().filter(|is_mapped| **is_mapped)?;
+        let address = std::ptr::with_exposed_provenance_mut(self.address + offset);
+        let byte_count = STEP_BYTES.min(self.byte_count - offset);
+        // SAFETY: `_guard` keeps the range mapped, and populating changes no contents.
+        unsafe { madvise(address, byte_count, rustix::mm::Advice::LinuxPopulateWrite) }.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wipes_each_written_page_and_the_partial_last_one() {
+        let mut table = Table::map(5 * STEP_BYTES as u64 + 100).unwrap();
+        for offset in [0, 4095, 3 * STEP_BYTES + 1, 5 * STEP_BYTES + 99] {
+            table.as_mut()[offset] = 1;
+        }
+        wipe_written_pages(table.as_mut());
+        assert!(table.as_ref().iter().all(|byte| *byte == 0));
+    }
+
+    #[test]
+    fn does_not_populate_the_addresses_of_a_dropped_table() {
+        let table = Table::map(4096).unwrap();
+        let range = table.get_range();
+        assert_eq!(range.populate_step(0), Some(()));
+        drop(table);
+        let _next_table = Table::map(4096).unwrap();
+        assert_eq!(range.populate_step(0), None);
+    }
+}
