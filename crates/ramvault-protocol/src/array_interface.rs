@@ -64,7 +64,7 @@ pub enum ArrayCommand {
     Confirm { token: u64 },
     /// Waits until every member has applied all earlier writes, and so erased what they replace.
     WaitStable { token: u64 },
-    /// Repeats the requests to silent members now, instead of after their backoff.
+    /// Repeats the requests to silent members now, instead of after their backoff. A probe asks the others again.
     RetryNow,
     /// Exempts the writes that are queued now from a pause at the spare limit, as far as they fit the window.
     FinishQueuedWrites,
@@ -134,6 +134,8 @@ pub struct ArrayProbe {
     pub is_partitioned: bool,
     /// False if there is no owner, or it has no session with a read quorum.
     pub is_owner_connected: bool,
+    /// Whether there is no owner, or a read quorum of voters has no session with it.
+    pub is_owner_absent: bool,
     /// True from `QueryOwner` until the first report, or a short timeout.
     pub is_owner_report_pending: bool,
     /// `None` before `CheckPeers`.

@@ -43,6 +43,7 @@ mod migration;
 mod online_migration;
 mod operation;
 mod options;
+mod overload;
 mod sector;
 #[cfg(feature = "testing")]
 pub mod testing;

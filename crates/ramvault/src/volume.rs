@@ -101,6 +101,36 @@ impl Volume {
         Self::attach_with_state(credential, addresses, &options, create_state).await
     }
 
+    /// Waits until the volume has no connected writer, and then attaches. A standby calls it in place of a loop of probes.
+    ///
+    /// It keeps its sessions open, and notices a writer's exit or close within tens of milliseconds. A writer whose machine
+    /// or network fails is noticed once the members' sessions time out. It never fences a writer that keeps its sessions,
+    /// also not a hung one. Of several standbys one attaches, and the others keep waiting.
+    ///
+    /// It waits through outages, and fails if the cache array is lost, or does not answer within
+    /// [`Options::attach_timeout`] at the start. Dropping the future ends the wait.
+    ///
+    /// ```
+    /// use ramvault::{Options, Volume};
+    ///
+    /// # let cluster = ramvault::testing::TestVolume::start(100);
+    /// # let (credential, addresses) = (&cluster.credential, &cluster.addresses);
+    /// # let signer = cluster.attach();
+    /// # ramvault::block_on(async {
+    /// signer.write(7, b"key").await?;
+    /// drop(signer);
+    /// let successor = Volume::wait_for_takeover(credential, addresses, Options::default()).await?;
+    /// assert!(successor.read(7).await?.data().unwrap().starts_with(b"key"));
+    /// # Ok::<(), ramvault::Error>(()) }).unwrap();
+    /// ```
+    pub async fn wait_for_takeover(
+        credential: &Credential,
+        addresses: &Addresses,
+        options: Options,
+    ) -> Result<Self, Error> {
+        Self::attach_with_state(credential, addresses, &options, VolumeState::new_standby).await
+    }
+
     pub(crate) async fn attach_with_state(
         credential: &Credential,
         addresses: &Addresses,

@@ -154,7 +154,7 @@ impl<C> VolumeState<C> {
             Step::CheckErasedVersion(_) => SectorAccess::Erase,
             _ => SectorAccess::Write,
         };
-        self.check_stalled_home_limit(sector, location.home, access)?;
+        self.check_stalled_home_limit(sector, location, access)?;
         let entry = self.sectors.pin_sector(sector as u32, location);
         if matches!(step, Step::Read | Step::ReadForUpdate) && self.sectors[entry].value.is_some() {
             self.counters.memory_read_count += 1;
@@ -169,7 +169,7 @@ impl<C> VolumeState<C> {
         self.check_admission(&locations)?;
         for (write, location) in writes.iter().zip(&locations) {
             let access = if write.body.is_some() { SectorAccess::Write } else { SectorAccess::Erase };
-            self.check_stalled_home_limit(write.sector, location.home, access)?;
+            self.check_stalled_home_limit(write.sector, *location, access)?;
         }
         let mut targets = SmallVec::with_capacity(writes.len());
         for (write, location) in writes.iter_mut().zip(locations) {
@@ -189,13 +189,14 @@ impl<C> VolumeState<C> {
         let write_count =
             if matches!(step, Step::Read | Step::CheckErasedVersion(_)) { 0 } else { targets.len() };
         let needs_locks = matches!(step, Step::Write | Step::ReadForUpdate | Step::LoadForUpdateMany);
-        let id = self.scheduler.insert(deadline, targets, step);
+        let id = self.scheduler.insert(self.now, deadline, targets, step);
         // Before any other wait, or a later call that has less to wait for would take effect first.
         if needs_locks {
             self.acquire_locks(id);
         }
         self.scheduler[id].first_confirmation_token = self.get_next_confirmation_token();
         self.scheduler[id].write_count = write_count;
+        self.scheduler[id].preceding_count += self.delay_meter.input_count;
         self.awaited_write_count += write_count;
         self.wait_for_recovery(self.layout.cache_array(), id);
         for index in 0..self.scheduler[id].targets.len() {
@@ -204,7 +205,11 @@ impl<C> VolumeState<C> {
             let home = self.sectors[entry].location.home;
             if !self.scheduler[id].homes.contains(&home) {
                 self.scheduler[id].homes.push(home);
-                self.arrays[home].open_operation_count += 1;
+                let state = &mut self.arrays[home];
+                if state.open_operation_count == 0 {
+                    state.answer_generation = id.generation;
+                }
+                state.open_operation_count += 1;
             }
             if self.is_line_read(&self.scheduler[id].step, entry) {
                 continue;

@@ -1,6 +1,7 @@
 //! What the volume knows about one array, and the writes that it has open there.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use super::barrier::Barrier;
 use super::recovery::Recovery;
@@ -26,8 +27,18 @@ pub(super) enum WriteKind {
 /// array may still commit it.
 struct OpenWrite {
     token: u64,
+    send_time: Timestamp,
+    open_count: u32,
     entry: EntryKey,
     kind: WriteKind,
+}
+
+/// The oldest write of a commit.
+#[derive(Default)]
+pub(super) struct CommitSample {
+    pub latency: Duration,
+    /// The open writes when it was sent.
+    open_count: u32,
 }
 
 #[derive(Default)]
@@ -56,6 +67,9 @@ pub(super) struct ArrayState {
     pub reads_silent_since: Option<Timestamp>,
     /// For a home: the open operations that were admitted with one of its sectors.
     pub open_operation_count: usize,
+    /// For a home: the newest operation's generation at its last answer, or else that of its first open operation.
+    pub answer_generation: u32,
+    pub last_commit: CommitSample,
     pub commits: Barrier,
     pub stable_waits: Barrier,
     pub confirmations: Barrier,
@@ -77,6 +91,16 @@ pub(super) struct ArrayState {
 impl ArrayState {
     pub fn get_open_write_count(&self) -> usize {
         self.open_writes.len()
+    }
+
+    /// How much longer than `min_latency` a write would take behind the open ones. Both the last commit and the oldest
+    /// open write must show that delay, so a stall in progress is no queue. Neither is one that has ended.
+    pub fn estimate_queue_delay(&self, now: Timestamp, min_latency: Duration) -> Duration {
+        let Some(oldest) = self.open_writes.front() else { return Duration::ZERO };
+        let CommitSample { latency, open_count } = self.last_commit;
+        let delay = latency.min(now - oldest.send_time).saturating_sub(min_latency);
+        // Beyond twice the sample's queue, it would extrapolate a stall.
+        (delay / open_count.max(1)).saturating_mul((self.open_writes.len() as u32).min(2 * open_count))
     }
 
     pub fn iter_open_entries(&self) -> impl Iterator<Item = EntryKey> {
@@ -141,7 +165,14 @@ impl<C> VolumeState<C> {
     pub(super) fn add_open_write(&mut self, array: usize, entry: EntryKey, kind: WriteKind) {
         let token = self.get_next_position(array).token;
         self.sectors.pin(entry);
-        self.arrays[array].open_writes.push_back(OpenWrite { token, entry, kind });
+        let open_count = self.arrays[array].open_writes.len() as u32 + 1;
+        self.arrays[array].open_writes.push_back(OpenWrite {
+            token,
+            send_time: self.now,
+            open_count,
+            entry,
+            kind,
+        });
     }
 
     /// Sends `writes` as one atomic entry, unless it is empty.
@@ -156,6 +187,10 @@ impl<C> VolumeState<C> {
     pub(super) fn handle_commit(&mut self, array: usize, token: u64) {
         for write in self.arrays[array].open_writes.iter().take_while(|write| write.token <= token) {
             self.sectors.prefetch_entry(write.entry);
+        }
+        if let Some(oldest) = self.arrays[array].open_writes.front().filter(|write| write.token <= token) {
+            self.arrays[array].last_commit =
+                CommitSample { latency: self.now - oldest.send_time, open_count: oldest.open_count };
         }
         self.arrays[array].commits.advance_to(token, &mut self.scheduler);
         let mut releases = ArrayWrites::new();

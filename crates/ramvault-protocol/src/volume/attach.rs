@@ -6,7 +6,7 @@ use super::array::ArrayState;
 use super::header::{Header, decode_header};
 use super::lines::LinePool;
 use super::preload::Preload;
-use super::sectors::SectorTable;
+use super::standby::Standby;
 use super::write_back::Eviction;
 use super::{
     AttachCondition, Corruption, InvalidArgument, SectorContent, SectorValue, UnavailableCause, UnknownCause,
@@ -34,6 +34,7 @@ pub(super) struct AttachProgress {
     pub has_takeover_checks: bool,
     /// Whether the connected signer has just said that it is restoring sectors, of which it may have the only copy.
     pub is_owner_restoring: bool,
+    pub standby: Option<Standby>,
     next_line: u32,
     unread_line_count: u32,
     /// When the last label arrived.
@@ -50,6 +51,7 @@ impl AttachProgress {
             requested_epoch: None,
             has_takeover_checks: false,
             is_owner_restoring: false,
+            standby: None,
             next_line: 0,
             label_time: None,
             unread_line_count: layout.line_count(),
@@ -301,7 +303,7 @@ impl<C> VolumeState<C> {
         self.complete_lifecycle_call(Err(convert_error_after_send(&error)));
         self.status = VolumeStatus::Failed(self.convert_attach_error(error));
         self.arrays.fill_with(ArrayState::default);
-        self.sectors = SectorTable::new(0, &self.config);
+        self.sectors.clear();
         self.lines = LinePool::new(&self.layout);
         self.eviction = Eviction::default();
         self.preload = Preload::default();

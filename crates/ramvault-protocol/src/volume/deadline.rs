@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
-use super::{OperationId, UnavailableCause, VolumeError, VolumeState};
+use super::{DelayEstimate, OperationId, Overload, UnavailableCause, VolumeError, VolumeState};
 use crate::Timestamp;
+
+/// A commit may wait this fraction longer in its array's queue than the last one did.
+const COMMIT_MARGIN_DIVISOR: u32 = 2;
+const MAX_COMMIT_MARGIN: Duration = Duration::from_millis(500);
 
 impl<C> VolumeState<C> {
     /// Refuses a call whose deadline has passed before its start, so that it certainly has no effect.
@@ -14,6 +18,36 @@ impl<C> VolumeState<C> {
             )),
             _ => Ok(()),
         }
+    }
+
+    /// Tells the volume how long a call has waited for its thread.
+    pub fn record_input_delay(&mut self, delay: Duration) {
+        self.delay_meter.input_delay = delay;
+    }
+
+    /// Call after each batch of inputs, and check each new call against the result. `open_count` includes the calls
+    /// that wait for this thread.
+    pub fn update_delay_estimate(&mut self, open_count: usize) -> DelayEstimate {
+        self.delay_meter.input_count = open_count.saturating_sub(self.scheduler.get_open_count());
+        self.delay_meter.update_estimate(self.now, open_count)
+    }
+
+    /// Refuses a write that `array` is unlikely to commit in time. Once it is sent, its outcome would be unknown.
+    pub(super) fn check_commit_deadline(&self, id: OperationId, array: usize) -> Result<(), VolumeError> {
+        let state = &self.arrays[array];
+        let timeout = self.scheduler[id].deadline.saturating_sub(self.now);
+        // Most writes have several times as long as any estimate.
+        if state.last_commit.latency <= timeout / 4 {
+            return Ok(());
+        }
+        let min_latency = self.delay_meter.get_min_latency().min(state.last_commit.latency);
+        let delay = state.estimate_queue_delay(self.now, min_latency);
+        let expected_latency = min_latency.saturating_add(delay);
+        let margin = (delay / COMMIT_MARGIN_DIVISOR).min(MAX_COMMIT_MARGIN);
+        if !delay.is_zero() && expected_latency.saturating_add(margin) > timeout {
+            return Err(VolumeError::Overloaded(Overload::Deadline { expected_latency, timeout }));
+        }
+        Ok(())
     }
 
     /// Makes the operation, if it is open, fail at exactly `deadline`.

@@ -89,6 +89,12 @@ pub enum Overload {
     OpenOperations { limit: usize },
     #[error("max_open_writes ({limit}) is reached on {array}")]
     OpenWrites { array: ArrayName, limit: usize },
+    #[error(
+        "the backlog would take {expected_latency:?}, which is too close to the {timeout:?} that the call has left"
+    )]
+    Deadline { expected_latency: Duration, timeout: Duration },
+    #[error("{array} is late, and has more than its share of max_open_operations ({limit})")]
+    LateHome { array: ArrayName, limit: usize },
     #[error("no cache line became free within {timeout:?}")]
     CacheLines { timeout: Duration },
     #[error("a retirement or a migration is already in progress")]

@@ -143,13 +143,11 @@ impl<C> VolumeState<C> {
             false => self.layout.find_sector(HomeLocation { home: array, index }),
         };
         // The members themselves repair whatever their spares can still decode.
-        let has_copy = |key: EntryKey| self.sectors[key].value.is_some() || self.sectors[key].line.is_some();
-        let Some(sector) =
-            sector.filter(|&sector| is_readable || self.sectors.find_key(sector).is_some_and(has_copy))
-        else {
-            return;
-        };
+        let Some(sector) = sector else { return };
         let location = self.layout.locate_sector(sector.into()).expect("the sector is in range");
+        if !is_readable && !self.sectors.has_value_or_line(sector, location) {
+            return;
+        }
         let key = self.sectors.pin_sector(sector, location);
         if self.sectors[key].value.is_some() {
             self.rewrite_sector(array, key);

@@ -26,8 +26,10 @@ impl<C> VolumeState<C> {
         let mut unchecked_sectors = Vec::new();
         for sector in first_sector..first_sector + LISTING_PAGE_SECTORS {
             let Some(location) = self.layout.locate_sector(sector) else { break };
+            if self.is_ready() && self.sectors.has_value(sector as u32, location) {
+                continue;
+            }
             let (array, index) = match self.sectors.find_key(sector as u32).filter(|_| self.is_ready()) {
-                Some(key) if self.sectors[key].value.is_some() => continue,
                 Some(key) => self.find_value_location(key),
                 None => (location.home, location.index),
             };

@@ -112,7 +112,7 @@ impl<C> VolumeState<C> {
             self.arrays[array].unproven_lines.insert(self.sectors[key].sector);
         }
         let should_retry = is_unavailable && stage != LoadStage::HomeCopy;
-        self.handle_preload_result(array, key, should_retry);
+        self.finish_line_preload(key, should_retry);
         self.handle_scan_load(key, should_retry);
         self.handle_line_load(key);
         self.sectors.unpin(key);

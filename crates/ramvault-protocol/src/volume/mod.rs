@@ -5,7 +5,7 @@
 //! 1. The value of a sector is its line if it has one, and otherwise its home copy.
 //! 2. A sector's uncommitted caller writes are all in one array. Arrays commit in order, so a
 //!    write may depend on an uncommitted one: if it commits, so did its predecessor.
-//! 3. A sector stays in memory while it has a line, an uncommitted write or release, or a read in
+//! 3. A sector keeps its entry while it has a line, an uncommitted write or release, or a read in
 //!    flight. So the home copy of a sector that is not in memory is its newest value.
 //! 4. A result that reveals a sector's value or version waits for that value's commit, and for
 //!    proof that this writer owned the cache array after the operation began.
@@ -16,6 +16,8 @@ mod attach;
 mod barrier;
 mod config;
 mod deadline;
+mod delay_estimate;
+mod entry_index;
 mod erase;
 mod error;
 mod export;
@@ -33,16 +35,19 @@ mod operation;
 mod pool;
 mod prefetch;
 mod preload;
+mod preload_window;
 mod probe;
 mod read;
 mod read_cache;
 mod read_token;
 mod recovery;
+mod resident;
 mod retirement;
 mod routing;
 mod scheduler;
 mod sectors;
 mod stalled_homes;
+mod standby;
 mod state;
 mod survey;
 mod timeout;
@@ -52,6 +57,7 @@ mod write;
 mod write_back;
 
 pub use config::{VolumeConfig, WriteRouting};
+pub use delay_estimate::DelayEstimate;
 pub use error::{
     Corruption, InvalidArgument, LostSector, Overload, UnavailableCause, UnknownCause, VolumeError,
 };

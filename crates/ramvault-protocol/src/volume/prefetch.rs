@@ -31,9 +31,12 @@ impl<C> VolumeState<C> {
 
     /// A hint that an update of `sector` begins soon.
     pub fn prefetch_sector(&self, sector: u64) {
-        if let Some(key) = self.sectors.find_key(sector as u32) {
-            self.sectors.prefetch_entry(key);
-        }
+        self.sectors.prefetch_sector(sector as u32, || self.layout.locate_sector(sector));
+    }
+
+    /// A hint that `prefetch_sector` or `prefetch_operation` follows, after this call for a few dozen other sectors.
+    pub fn prefetch_index(&self, sector: u64) {
+        self.sectors.prefetch_index(sector as u32);
     }
 
     /// A hint that update `id` finishes soon.
@@ -50,7 +53,10 @@ impl<C> VolumeState<C> {
     /// A hint that `events` are handled next.
     pub fn prefetch_events(&self, events: &[(usize, ArrayEvent)]) {
         let loaded_keys = events.iter().filter_map(|(array, event)| match event {
-            ArrayEvent::Read { token, .. } if *array < self.layout.home_count() => Some(*token as EntryKey),
+            // Only the token of a body's load is its entry's key.
+            ArrayEvent::Read { token, .. } if *array < self.layout.home_count() => {
+                EntryKey::try_from(*token).ok()
+            }
             _ => None,
         });
         loaded_keys.clone().for_each(|key| self.sectors.prefetch_entry(key));

@@ -1,21 +1,49 @@
-//! Loads sectors that no operation has asked for yet: the bodies of the lines, and then, with
-//! `keep_volume_in_memory`, every other sector.
+//! Loads sectors that no operation has asked for yet: the bodies of the lines and, with `keep_volume_in_memory`,
+//! every other sector.
 //!
-//! One small batch is in flight at a time, so an operation finds at most that ahead of it on the link.
+//! An array has at most one small batch in flight, and gets none while something waits for one of its reads.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use super::header::decode_value;
+use super::preload_window::PreloadWindow;
+use super::read_token::{ReadResult, ReadToken};
 use super::sectors::EntryKey;
-use super::{HomeLocation, VolumeConfig, VolumeLayout, VolumeState, VolumeVersion};
-use crate::{Cap, SectorIndex};
+use super::{
+    HomeLocation, SectorContent, SectorValue, VolumeConfig, VolumeLayout, VolumeState, VolumeVersion,
+};
+use crate::{Cap, ReadError, SectorIndex, StoredValue, Timestamp};
+
+/// An older batch leaves the window, because its home may be silent.
+const MAX_BATCH_AGE: Duration = Duration::from_millis(500);
+/// A batch passes at most this many times its length in sectors that are in memory already.
+const MAX_SKIP_FACTOR: u32 = 4;
+/// The lines share the thread and the sockets of the commits, so under load their batches are this much shorter.
+const BUSY_LINE_BATCH_DIVISOR: usize = 4;
+
+/// The open reads of one home.
+struct HomeBatch {
+    home: usize,
+    /// Where the home's next batch starts.
+    next_index: u32,
+    start_time: Timestamp,
+    open_count: usize,
+    body_count: usize,
+}
 
 #[derive(Default)]
 pub(super) struct Preload {
     /// The sectors of which attach found only the label. The next one is last.
     lines: Vec<(VolumeVersion, u32)>,
-    /// Each home that has indexes left to load, and the first of them. They take turns.
+    open_line_count: usize,
+    /// Each home that has indexes left to load and no open batch, and the first of them. They take turns.
     cursors: VecDeque<HomeLocation>,
-    open_count: usize,
+    /// Oldest first.
+    batches: Vec<HomeBatch>,
+    /// The indexes from each cursor on, and the open reads of the batches.
+    unloaded_count: u64,
+    window: PreloadWindow,
 }
 
 impl Preload {
@@ -28,6 +56,7 @@ impl Preload {
     pub fn reset_cursors(&mut self, layout: &VolumeLayout, config: &VolumeConfig) {
         let home_count = if config.keep_volume_in_memory { layout.home_count() } else { 0 };
         self.cursors = (0..home_count).map(|home| HomeLocation { home, index: SectorIndex(0) }).collect();
+        self.unloaded_count = home_count as u64 * u64::from(layout.get_home_sector_count());
     }
 
     pub fn add_line(&mut self, version: VolumeVersion, sector: u32) {
@@ -38,25 +67,39 @@ impl Preload {
     pub fn sort_lines(&mut self) {
         self.lines.sort_unstable();
     }
+
+    fn has_window_for_batch(&self, now: Timestamp) -> bool {
+        let recent_batches = self
+            .batches
+            .iter()
+            .rev()
+            .take_while(|batch| now < batch.start_time.saturating_add(MAX_BATCH_AGE));
+        recent_batches.count() < self.window.get_batch_count()
+    }
 }
 
 impl<C> VolumeState<C> {
     /// The number of lines and home sectors that the background load has yet to visit.
     pub fn get_unloaded_count(&self) -> u64 {
-        let row_count = u64::from(self.layout.get_home_sector_count());
-        let cursors = self.preload.cursors.iter();
-        let home_sector_count: u64 = cursors.map(|cursor| row_count - u64::from(cursor.index.0)).sum();
-        (self.preload.lines.len() + self.preload.open_count) as u64 + home_sector_count
+        (self.preload.lines.len() + self.preload.open_line_count) as u64 + self.preload.unloaded_count
     }
 
     /// Runs after each event.
     pub(super) fn continue_preload(&mut self) {
-        while self.preload.open_count == 0
-            && !(self.preload.lines.is_empty() && self.preload.cursors.is_empty())
-            && self.is_ready()
-            && !self.has_write_backlog()
-            && (self.preload_lines() || self.preload_home())
-        {}
+        if (self.preload.lines.is_empty() && self.preload.cursors.is_empty())
+            || !self.is_ready()
+            || self.has_write_backlog()
+        {
+            return;
+        }
+        self.preload_lines();
+        while self.preload.has_window_for_batch(self.now)
+            && let Some(position) =
+                self.preload.cursors.iter().position(|cursor| self.can_preload_from(cursor.home))
+            && let Some(cursor) = self.preload.cursors.remove(position)
+        {
+            self.start_home_batch(cursor);
+        }
     }
 
     /// Whether `array` can answer, and has no read in flight that something waits for.
@@ -65,75 +108,111 @@ impl<C> VolumeState<C> {
         state.is_attached && state.unavailability.is_none() && state.open_load_count == 0
     }
 
-    /// Returns whether it made progress.
-    fn preload_lines(&mut self) -> bool {
-        let is_possible = self.can_preload_from(self.layout.cache_array());
+    fn preload_lines(&mut self) {
+        let is_busy = self.awaited_write_count > 0;
         // The replies would delay acknowledgments, and under load a line is soon read for its use or its eviction.
-        let should_yield = self.awaited_write_count > 0 && !self.config.keep_volume_in_memory;
-        if self.preload.lines.is_empty() || !is_possible || should_yield {
-            return false;
+        let should_yield = is_busy && !self.config.keep_volume_in_memory;
+        if self.preload.open_line_count > 0
+            || should_yield
+            || !self.can_preload_from(self.layout.cache_array())
+        {
+            return;
         }
-        while !Cap::PreloadSectors.mark_if(self.preload.open_count >= self.config.limits.preload_sectors)
+        let limit =
+            self.config.limits.preload_sectors.div_ceil(if is_busy { BUSY_LINE_BATCH_DIVISOR } else { 1 });
+        while !Cap::PreloadSectors.mark_if(self.preload.open_line_count >= limit)
             && let Some((_, sector)) = self.preload.lines.pop()
         {
-            if let Some(key) = self.sectors.find_key(sector).filter(|&key| self.sectors[key].line.is_some()) {
-                self.preload_sector(key);
+            let Some(key) = self.sectors.find_key(sector) else { continue };
+            let entry = &mut self.sectors[key];
+            if entry.line.is_some() && entry.value.is_none() && !entry.is_loading {
+                entry.is_preloading = true;
+                self.preload.open_line_count += 1;
+                self.start_background_load(key);
             }
         }
-        true
     }
 
-    /// Returns whether it made progress.
-    fn preload_home(&mut self) -> bool {
-        let position = self.preload.cursors.iter().position(|cursor| self.can_preload_from(cursor.home));
-        let Some(HomeLocation { home, index }) =
-            position.and_then(|index| self.preload.cursors.remove(index))
-        else {
-            return false;
+    /// Call after any load. A corrupt line is skipped, and is read again when it is used.
+    pub(super) fn finish_line_preload(&mut self, key: EntryKey, should_retry: bool) {
+        let entry = &mut self.sectors[key];
+        if std::mem::take(&mut entry.is_preloading) {
+            self.preload.open_line_count -= 1;
+            if should_retry {
+                self.preload.add_line(VolumeVersion::UNWRITTEN, entry.sector);
+            }
+        }
+    }
+
+    /// Returns the sector at `location`, unless it is in memory or has a line.
+    fn find_unloaded_sector(&self, location: HomeLocation) -> Option<u32> {
+        self.layout.find_sector(location).filter(|&sector| !self.sectors.has_value_or_line(sector, location))
+    }
+
+    fn start_home_batch(&mut self, HomeLocation { home, index }: HomeLocation) {
+        let batch_length = self.config.limits.preload_sectors;
+        let end = (index.0.saturating_add(batch_length as u32 * MAX_SKIP_FACTOR))
+            .min(self.layout.get_home_sector_count());
+        let mut batch =
+            HomeBatch { home, next_index: index.0, start_time: self.now, open_count: 0, body_count: 0 };
+        while batch.next_index < end && !Cap::PreloadSectors.mark_if(batch.open_count >= batch_length) {
+            let index = SectorIndex(batch.next_index);
+            batch.next_index += 1;
+            if self.find_unloaded_sector(HomeLocation { home, index }).is_some() {
+                self.commands.push_back((home, ReadToken::Preload(index).create_command(index)));
+                batch.open_count += 1;
+            } else {
+                self.preload.unloaded_count -= 1;
+            }
+        }
+        self.counters.home_read_count += batch.open_count as u64;
+        if batch.open_count > 0 { self.preload.batches.push(batch) } else { self.queue_next_batch(&batch) }
+    }
+
+    fn queue_next_batch(&mut self, batch: &HomeBatch) {
+        if batch.next_index < self.layout.get_home_sector_count() {
+            self.preload
+                .cursors
+                .push_back(HomeLocation { home: batch.home, index: SectorIndex(batch.next_index) });
+        }
+    }
+
+    /// The read pins no entry. Its sector had no line when it was sent, and every later write has left a value in
+    /// memory. So a sector that is still unloaded has the value that was read. A corrupt one is read again when it is used.
+    pub(super) fn handle_preload_result(&mut self, location: HomeLocation, result: ReadResult) {
+        let position = self.preload.batches.iter().position(|batch| batch.home == location.home);
+        let position = position.expect("a batch outlasts its reads");
+        let batch = &mut self.preload.batches[position];
+        batch.open_count -= 1;
+        self.preload.unloaded_count -= 1;
+        let decoded = match result {
+            Ok(StoredValue::Written(plaintext)) => {
+                batch.body_count += 1;
+                decode_value(plaintext, self.next_version).map(|(sector, value)| (Some(sector), value))
+            }
+            Ok(StoredValue::Unwritten) => Some((None, SectorValue::UNWRITTEN)),
+            Err(ReadError::Unavailable(_)) => {
+                self.preload.unloaded_count += u64::from(batch.next_index.saturating_sub(location.index.0));
+                batch.next_index = batch.next_index.min(location.index.0);
+                None
+            }
+            _ => None,
         };
-        let row_count = self.layout.get_home_sector_count();
-        let end = index.0
-            + Cap::PreloadSectors.truncate(row_count - index.0, self.config.limits.preload_sectors as u32);
-        for location in (index.0..end).map(|row| HomeLocation { home, index: SectorIndex(row) }) {
-            let Some(sector) = self.layout.find_sector(location) else { continue };
-            let key = self.sectors.pin_sector(sector, location);
-            self.sectors.record_access(key);
-            if self.sectors[key].line.is_none() {
-                self.preload_sector(key);
+        if let Some((stored_sector, value)) =
+            decoded.filter(|(_, value)| value.content != SectorContent::Lost)
+            && let Some(sector) = self.find_unloaded_sector(location)
+            && stored_sector.is_none_or(|stored_sector| stored_sector == sector)
+        {
+            match self.sectors.find_key(sector) {
+                Some(key) => self.set_value(key, value),
+                None => self.sectors.add_resident_value(location, value),
             }
-            self.sectors.unpin(key);
         }
-        if end < row_count {
-            self.preload.cursors.push_back(HomeLocation { home, index: SectorIndex(end) });
-        }
-        true
-    }
-
-    fn preload_sector(&mut self, key: EntryKey) {
-        let entry = &mut self.sectors[key];
-        if entry.value.is_none() && !entry.is_loading {
-            entry.is_preloading = true;
-            self.preload.open_count += 1;
-            self.start_background_load(key);
-        }
-    }
-
-    /// Call after any load from `array`. A corrupt sector is skipped, and is read again when it is used.
-    pub(super) fn handle_preload_result(&mut self, array: usize, key: EntryKey, should_retry: bool) {
-        let entry = &mut self.sectors[key];
-        if !std::mem::take(&mut entry.is_preloading) {
-            return;
-        }
-        self.preload.open_count -= 1;
-        if !should_retry {
-            return;
-        }
-        if array == self.layout.cache_array() {
-            return self.preload.add_line(VolumeVersion::UNWRITTEN, entry.sector);
-        }
-        match self.preload.cursors.iter_mut().find(|cursor| cursor.home == array) {
-            Some(cursor) => cursor.index = cursor.index.min(entry.location.index),
-            None => self.preload.cursors.push_back(entry.location),
+        if self.preload.batches[position].open_count == 0 {
+            let batch = self.preload.batches.remove(position);
+            let latency = self.now - batch.start_time;
+            self.preload.window.add_sample(latency, batch.body_count, self.config.limits.preload_sectors);
+            self.queue_next_batch(&batch);
         }
     }
 }

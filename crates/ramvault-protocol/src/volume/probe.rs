@@ -20,6 +20,7 @@ pub struct ProbeReport {
 impl<C> VolumeState<C> {
     pub(super) fn handle_probe(&mut self, array: usize, probe: ArrayProbe) {
         let previous = self.arrays[array].probe.replace(probe);
+        self.observe_owner();
         self.continue_label_check(array, previous.and_then(|probe| probe.label_check), probe.label_check);
         // An import may have ended since, so an attach leaves that refusal to the members.
         let is_refused = match self.attach.purpose {
@@ -44,7 +45,7 @@ impl<C> VolumeState<C> {
     }
 
     fn needs_takeover_checks(&self) -> bool {
-        self.attach.purpose != Purpose::Survey && self.is_signer_connected()
+        self.attach.purpose != Purpose::Survey && self.attach.standby.is_none() && self.is_signer_connected()
     }
 
     /// The connected signer can use a home whose members do not reach each other, but no successor can attach it.
@@ -101,6 +102,7 @@ impl<C> VolumeState<C> {
     fn is_label_check_pending(&self, array: usize) -> bool {
         array == self.layout.cache_array()
             && self.attach.purpose != Purpose::Probe
+            && self.attach.standby.is_none()
             && self.is_signer_connected()
             && self.arrays[array]
                 .probe
@@ -179,6 +181,7 @@ impl<C> VolumeState<C> {
         let cache = self.layout.cache_array();
         if !self.is_reachable(cache)
             || self.is_importing(cache)
+            || self.is_awaiting_owner_exit()
             || self
                 .get_cache_probe()
                 .is_some_and(|probe| probe.is_owner_report_pending && probe.is_owner_connected)

@@ -30,6 +30,11 @@ impl ReadCache {
         Self { capacity, max_second_chances, probation: VecDeque::new(), protected: VecDeque::new() }
     }
 
+    /// Returns the entry that a scan evicts after `distance` others.
+    pub fn peek_candidate(&self, distance: usize) -> Option<EntryKey> {
+        self.probation.get(distance).copied()
+    }
+
     /// Returns the evicted entry, if the cache was full.
     pub fn insert(&mut self, key: EntryKey, entries: &mut Pool<SectorEntry>) -> Option<EntryKey> {
         self.probation.push_back(key);

@@ -67,6 +67,16 @@ impl<C> VolumeState<C> {
             return Ok(None);
         }
         if Cap::CacheLines.mark_if(!self.has_lines_for(id)) {
+            // Once its release has committed, it goes to its home. Line waiters are all retried after each commit.
+            if let [target] = &self.scheduler[id].targets[..]
+                && self.config.write_routing != WriteRouting::AlwaysCache
+                && let release =
+                    (WritePosition { array: cache, token: self.sectors[target.entry].release_token })
+                && !self.is_committed(release)
+            {
+                self.wait_for_commit(release, id);
+                return Ok(None);
+            }
             self.wait_for_lines(id);
             self.schedule_lock_scan();
             return Ok(None);

@@ -43,6 +43,9 @@ pub(super) struct Target {
 pub(super) struct OpenOperation<C> {
     /// `None` while an update is in `Step::AwaitDecision`.
     pub context: Option<C>,
+    pub start_time: Timestamp,
+    /// The calls that were open at `start_time`.
+    pub preceding_count: usize,
     pub deadline: Timestamp,
     /// Set if the caller chose `deadline`.
     pub timeout: Option<Duration>,
@@ -81,6 +84,11 @@ pub(super) struct Scheduler<C> {
     generation: u32,
 }
 
+/// Generations wrap.
+pub(super) fn is_later_generation(generation: u32, other: u32) -> bool {
+    generation.wrapping_sub(other).cast_signed() > 0
+}
+
 impl<C> Scheduler<C> {
     pub fn new() -> Self {
         Self {
@@ -92,10 +100,18 @@ impl<C> Scheduler<C> {
         }
     }
 
-    pub fn insert(&mut self, deadline: Timestamp, targets: SmallVec<[Target; 1]>, step: Step) -> OperationId {
+    pub fn insert(
+        &mut self,
+        start_time: Timestamp,
+        deadline: Timestamp,
+        targets: SmallVec<[Target; 1]>,
+        step: Step,
+    ) -> OperationId {
         self.generation = self.generation.wrapping_add(1);
         let key = self.operations.insert(OpenOperation {
             context: None,
+            start_time,
+            preceding_count: self.operations.len(),
             deadline,
             timeout: None,
             targets,
@@ -132,6 +148,11 @@ impl<C> Scheduler<C> {
 
     pub fn get_first_deadline(&self) -> Option<(Timestamp, OperationId)> {
         self.deadlines.first().copied()
+    }
+
+    /// That of the newest operation.
+    pub fn get_generation(&self) -> u32 {
+        self.generation
     }
 
     pub fn get_open_count(&self) -> usize {

@@ -1,21 +1,18 @@
 //! The sectors that the writer has in memory.
 
-use std::collections::{HashMap, VecDeque};
-use std::hash::BuildHasher;
+use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
-use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
-use super::VolumeConfig;
+use super::entry_index::EntryIndex;
 use super::pool::Pool;
+use super::prefetch::PREFETCH_DISTANCE;
 use super::read_cache::{ReadCache, Residency};
+use super::resident::ResidentValues;
 use super::write_back::WriteBackOrder;
-use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue};
+use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue, VolumeConfig, VolumeLayout};
 use crate::{Cap, SectorIndex};
-
-/// The index is split so that one rehash moves 1/256 of the entries.
-const INDEX_SHARD_COUNT: usize = 256;
 
 pub(super) type EntryKey = u32;
 
@@ -57,39 +54,100 @@ pub(super) struct SectorEntry {
     pin_count: u32,
 }
 
+/// What keeps a value in memory once no operation, write or line needs it.
+enum Retention {
+    Cache(ReadCache),
+    /// A value moves here when its entry ends, and into the sector's next entry.
+    All(ResidentValues),
+}
+
 pub(super) struct SectorTable {
     entries: Pool<SectorEntry>,
-    index: Vec<HashMap<u32, EntryKey, FixedState>>,
-    /// `None` if every sector stays in memory.
-    read_cache: Option<ReadCache>,
+    index: EntryIndex,
+    retention: Retention,
+    /// The values of a volume that has failed. One step would wipe for seconds.
+    unwiped_values: ResidentValues,
     released_bodies: Vec<Body>,
     max_released_count: usize,
 }
 
 impl SectorTable {
-    /// Reserves room for `expected_count` entries, so that growth neither copies nor rehashes the table.
-    pub fn new(expected_count: usize, config: &VolumeConfig) -> Self {
-        // A sixteenth more covers the variation between shards.
-        let shard_capacity = (expected_count + expected_count / 16) / INDEX_SHARD_COUNT;
-        let create_shard = |_| HashMap::with_capacity_and_hasher(shard_capacity, FixedState::default());
-        let mut table = Self {
-            entries: Pool::with_capacity(expected_count),
-            index: (0..INDEX_SHARD_COUNT).map(create_shard).collect(),
-            read_cache: None,
-            released_bodies: Vec::new(),
-            max_released_count: config.limits.released_bodies,
-        };
-        table.create_read_cache(config);
+    /// Reserves capacity for every entry that `config` allows, so that growth does not copy the table.
+    pub fn new(layout: &VolumeLayout, config: &VolumeConfig) -> Self {
+        let expected_count = if config.keep_volume_in_memory { 0 } else { config.read_cache_sectors }
+            .saturating_add(config.max_open_operations)
+            .saturating_add(layout.line_count() as usize)
+            .min(layout.capacity() as usize);
+        let mut table = Self::with_capacity(layout.capacity(), expected_count, config.limits.released_bodies);
+        table.set_retention(layout, config);
         table
     }
 
-    pub fn create_read_cache(&mut self, config: &VolumeConfig) {
-        self.read_cache = (!config.keep_volume_in_memory)
-            .then(|| ReadCache::new(config.read_cache_sectors, config.limits.second_chances));
+    fn with_capacity(sector_count: u64, entry_count: usize, max_released_count: usize) -> Self {
+        Self {
+            entries: Pool::with_capacity(entry_count),
+            index: EntryIndex::new(sector_count),
+            retention: Retention::Cache(ReadCache::new(0, 0)),
+            unwiped_values: ResidentValues::default(),
+            released_bodies: Vec::new(),
+            max_released_count,
+        }
     }
 
-    pub fn get_entry_count(&self) -> usize {
-        self.entries.len()
+    /// The previous retention must hold nothing.
+    pub fn set_retention(&mut self, layout: &VolumeLayout, config: &VolumeConfig) {
+        self.retention = match config.keep_volume_in_memory {
+            true => Retention::All(ResidentValues::new(layout)),
+            false => {
+                Retention::Cache(ReadCache::new(config.read_cache_sectors, config.limits.second_chances))
+            }
+        };
+    }
+
+    /// Forgets every sector. Call `continue_wipe` until `is_wiped`.
+    pub fn clear(&mut self) {
+        let previous = std::mem::replace(self, Self::with_capacity(0, 0, self.max_released_count));
+        self.unwiped_values = match previous.retention {
+            Retention::All(values) => values,
+            Retention::Cache(_) => previous.unwiped_values,
+        };
+        self.continue_wipe();
+    }
+
+    pub fn is_wiped(&self) -> bool {
+        self.unwiped_values.is_wiped()
+    }
+
+    pub fn continue_wipe(&mut self) {
+        self.unwiped_values.continue_wipe();
+    }
+
+    /// The sectors that have an entry or a resident value.
+    pub fn get_sector_count(&self) -> usize {
+        let Retention::All(values) = &self.retention else { return self.entries.len() };
+        self.entries.len() + values.get_value_count()
+    }
+
+    pub fn has_value(&self, sector: u32, location: HomeLocation) -> bool {
+        self.has_resident_value(location)
+            || self.find_key(sector).is_some_and(|key| self[key].value.is_some())
+    }
+
+    pub fn has_value_or_line(&self, sector: u32, location: HomeLocation) -> bool {
+        self.has_resident_value(location)
+            || self.find_key(sector).is_some_and(|key| self[key].value.is_some() || self[key].line.is_some())
+    }
+
+    fn has_resident_value(&self, location: HomeLocation) -> bool {
+        matches!(&self.retention, Retention::All(values) if values.contains(location))
+    }
+
+    /// Keeps the value of a sector that has no entry, if the whole volume stays in memory.
+    pub fn add_resident_value(&mut self, location: HomeLocation, value: SectorValue) {
+        match &mut self.retention {
+            Retention::All(values) => values.insert_value(location, value),
+            Retention::Cache(_) => self.release_value(Some(value)),
+        }
     }
 
     pub fn get_entry(&self, key: EntryKey) -> Option<&SectorEntry> {
@@ -104,17 +162,35 @@ impl SectorTable {
         self.entries.prefetch(key);
     }
 
+    /// Prefetches what `pin_sector` reads first.
+    pub fn prefetch_sector(&self, sector: u32, location: impl FnOnce() -> Option<HomeLocation>) {
+        match (self.find_key(sector), &self.retention) {
+            (Some(key), _) => self.entries.prefetch(key),
+            (None, Retention::All(values)) => {
+                location().into_iter().for_each(|location| values.prefetch_value(location))
+            }
+            (None, Retention::Cache(_)) => {}
+        }
+    }
+
+    pub fn prefetch_index(&self, sector: u32) {
+        self.index.prefetch_slot(sector);
+    }
+
     pub fn find_key(&self, sector: u32) -> Option<EntryKey> {
-        self.index[select_shard(sector)].get(&sector).copied()
+        self.index.find_key(sector)
     }
 
     /// Finds or creates the entry of `sector`, and pins it.
     pub fn pin_sector(&mut self, sector: u32, location: HomeLocation) -> EntryKey {
-        let key = *self.index[select_shard(sector)].entry(sector).or_insert_with(|| {
-            self.entries.insert(SectorEntry {
+        let key = self.index.find_key(sector).unwrap_or_else(|| {
+            let key = self.entries.insert(SectorEntry {
                 sector,
                 location,
-                value: None,
+                value: match &mut self.retention {
+                    Retention::All(values) => values.take_value(location),
+                    Retention::Cache(_) => None,
+                },
                 last_write: WritePosition::default(),
                 line: None,
                 release_token: 0,
@@ -131,7 +207,9 @@ impl SectorTable {
                 lock_waiters: VecDeque::new(),
                 residency: Residency::Absent,
                 pin_count: 0,
-            })
+            });
+            self.index.set_key(sector, Some(key));
+            key
         });
         self.pin(key);
         key
@@ -141,26 +219,30 @@ impl SectorTable {
         self[key].pin_count += 1;
     }
 
-    /// Forgets the sector when nothing else pins it.
+    /// Ends the entry when nothing else pins it.
     pub fn unpin(&mut self, key: EntryKey) {
         self[key].pin_count -= 1;
         if self[key].pin_count == 0 {
             let entry = self.entries.remove(key);
-            self.index[select_shard(entry.sector)].remove(&entry.sector);
-            self.release_value(entry.value);
+            self.index.set_key(entry.sector, None);
+            entry.value.into_iter().for_each(|value| self.add_resident_value(entry.location, value));
         }
     }
 
     /// Tells the read cache that an operation uses the entry.
     pub fn record_access(&mut self, key: EntryKey) {
-        if self[key].residency != Residency::Absent {
-            self[key].residency = Residency::Referenced;
+        let Retention::Cache(cache) = &mut self.retention else { return };
+        let entry = &mut self.entries[key];
+        if entry.residency != Residency::Absent {
+            entry.residency = Residency::Referenced;
             return;
         }
-        self.pin(key);
-        self[key].residency = Residency::Unreferenced;
-        if let Some(evicted) = self.read_cache.as_mut().and_then(|cache| cache.insert(key, &mut self.entries))
-        {
+        entry.pin_count += 1;
+        entry.residency = Residency::Unreferenced;
+        if let Some(evicted) = cache.insert(key, &mut self.entries) {
+            if let Some(later) = cache.peek_candidate(PREFETCH_DISTANCE / 2) {
+                self.index.prefetch_slot(self.entries[later].sector);
+            }
             self.unpin(evicted);
         }
     }
@@ -181,11 +263,6 @@ impl SectorTable {
     pub fn wipe_released_bodies(&mut self) {
         self.released_bodies.clear();
     }
-}
-
-fn select_shard(sector: u32) -> usize {
-    // The maps themselves use the lowest and the highest bits of this hash.
-    (FixedState::default().hash_one(sector) >> 32) as usize % INDEX_SHARD_COUNT
 }
 
 impl Index<EntryKey> for SectorTable {

@@ -3,7 +3,11 @@
 //! The limit applies at admission, because a sent write cannot fail without effect.
 
 use super::lock_scan::SILENCE_DIVISOR;
-use super::{VolumeError, VolumeState};
+use super::scheduler::is_later_generation;
+use super::{HomeLocation, Overload, VolumeError, VolumeState};
+
+/// The last 1 / this of `max_open_operations` is kept from homes that are late.
+const RESERVE_DIVISOR: usize = 8;
 
 /// What a new call does with one of its sectors.
 #[derive(Clone, Copy)]
@@ -20,26 +24,51 @@ impl<C> VolumeState<C> {
     pub(super) fn check_stalled_home_limit(
         &self,
         sector: u64,
-        home: usize,
+        location: HomeLocation,
         access: SectorAccess,
     ) -> Result<(), VolumeError> {
+        let home = location.home;
         let limit = self.get_paused_write_limit();
         // Another quarter is divided among the homes, so that one fault refuses no call to a home that is only late.
         let is_within_reserve =
             || self.arrays[home].open_operation_count < limit.div_ceil(2 * self.layout.home_count());
+        if self.scheduler.get_open_count() < limit {
+            return Ok(());
+        }
         // A call that tests a reported home has its own limit, and must succeed if the fault has ended.
-        if self.scheduler.get_open_count() < limit
-            || !self.would_wait_for_stalled_home(sector, home, access)
+        if !self.has_stalled_requests(home)
+            || !self.would_wait_for_home(sector, location, access, self.has_stalled_reads(home))
             || is_within_reserve()
             || self.can_await_recovery(home)
             || self.count_stalled_operations() < limit
         {
-            return Ok(());
+            return self.check_late_home_limit(sector, location, access);
         }
         let timeout = self.config.operation_timeout / SILENCE_DIVISOR;
         let cause =
             self.get_reported_cause(home).unwrap_or_else(|| self.describe_timeout_after(home, timeout));
         Err(VolumeError::Unavailable(cause))
+    }
+
+    /// At a high rate, a silent home takes every operation before it counts as stalled. It is late if an operation that
+    /// began after its last answer has succeeded.
+    fn check_late_home_limit(
+        &self,
+        sector: u64,
+        location: HomeLocation,
+        access: SectorAccess,
+    ) -> Result<(), VolumeError> {
+        let (state, limit) = (&self.arrays[location.home], self.config.max_open_operations);
+        if self.scheduler.get_open_count() >= limit - limit / RESERVE_DIVISOR
+            && state.open_operation_count * self.layout.home_count() > limit + limit / 2
+            && state.silent_since.is_some()
+            && is_later_generation(self.newest_success_generation, state.answer_generation)
+            && self.would_wait_for_home(sector, location, access, true)
+        {
+            let array = self.layout.get_array_name(location.home);
+            return Err(VolumeError::Overloaded(Overload::LateHome { array, limit }));
+        }
+        Ok(())
     }
 
     /// A batch counts once for each of its stalled homes.
@@ -62,20 +91,23 @@ impl<C> VolumeState<C> {
             && state.reads_silent_since.is_some_and(|since| since.saturating_add(timeout) <= self.now)
     }
 
-    fn would_wait_for_stalled_home(&self, sector: u64, home: usize, access: SectorAccess) -> bool {
-        if !self.has_stalled_requests(home) {
-            return false;
-        }
+    fn would_wait_for_home(
+        &self,
+        sector: u64,
+        location: HomeLocation,
+        access: SectorAccess,
+        has_late_reads: bool,
+    ) -> bool {
+        let home = location.home;
         let entry = self.sectors.find_key(sector as u32).map(|key| &self.sectors[key]);
         let (has_line, is_attached) =
             (entry.is_some_and(|entry| entry.line.is_some()), self.arrays[home].is_attached);
         match access {
             SectorAccess::Read if has_line => false,
             SectorAccess::Read => {
-                let needs_answer = entry.is_none_or(|entry| entry.value.is_none());
                 !is_attached
                     || self.has_uncommitted_write(sector as u32)
-                    || (needs_answer && self.has_stalled_reads(home))
+                    || (has_late_reads && !self.sectors.has_value(sector as u32, location))
             }
             SectorAccess::Write => !has_line || !is_attached,
             SectorAccess::Erase => true,

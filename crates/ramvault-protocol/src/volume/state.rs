@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::array::ArrayState;
 use super::attach::{AttachProgress, Purpose};
+use super::delay_estimate::DelayMeter;
 use super::export::Export;
 use super::header_scan::HeaderScans;
 use super::lifecycle::LifecycleChange;
@@ -16,7 +17,7 @@ use super::majority_seal::LineCopies;
 use super::pool::Pool;
 use super::prefetch::PREFETCH_DISTANCE;
 use super::preload::Preload;
-use super::scheduler::{OpenOperation, Scheduler, Step};
+use super::scheduler::{OpenOperation, Scheduler, Step, is_later_generation};
 use super::sectors::{EntryKey, SectorTable};
 use super::write_back::Eviction;
 use super::{
@@ -91,6 +92,9 @@ pub struct VolumeState<C> {
     /// The operation and the sector of each open header read of a listing.
     pub(super) listing_reads: Pool<(OperationId, u64)>,
     pub(super) scheduler: Scheduler<C>,
+    pub(super) delay_meter: DelayMeter,
+    /// The highest `OperationId::generation` of a success.
+    pub(super) newest_success_generation: u32,
     /// The errors of the updates that failed while their functions ran, at most `max_open_operations`.
     pub(super) update_errors: BTreeMap<OperationId, VolumeError>,
     /// Whether an operation needs a confirmation that has not been sent.
@@ -120,11 +124,6 @@ pub struct VolumeState<C> {
 impl<C> VolumeState<C> {
     /// Starts the attach.
     pub fn new(layout: VolumeLayout, config: VolumeConfig, now: Timestamp) -> Self {
-        let expected_entry_count =
-            if config.keep_volume_in_memory { usize::MAX } else { config.read_cache_sectors }
-                .saturating_add(config.max_open_operations)
-                .saturating_add(layout.line_count() as usize)
-                .min(layout.capacity() as usize);
         Self {
             status: VolumeStatus::Attaching,
             now,
@@ -135,7 +134,7 @@ impl<C> VolumeState<C> {
             has_accepted_batch: false,
             serving_config: None,
             arrays: (0..layout.array_count()).map(|_| ArrayState::default()).collect(),
-            sectors: SectorTable::new(expected_entry_count, &config),
+            sectors: SectorTable::new(&layout, &config),
             lines: LinePool::new(&layout),
             eviction: Eviction::default(),
             preload: Preload::new(&layout, &config),
@@ -144,6 +143,8 @@ impl<C> VolumeState<C> {
             lost_versions: BTreeMap::new(),
             listing_reads: Pool::with_capacity(0),
             scheduler: Scheduler::new(),
+            delay_meter: DelayMeter::default(),
+            newest_success_generation: 0,
             update_errors: BTreeMap::new(),
             is_confirmation_requested: false,
             open_load_count: 0,
@@ -198,7 +199,7 @@ impl<C> VolumeState<C> {
 
     /// The number of sectors in memory, for any reason.
     pub fn get_resident_count(&self) -> usize {
-        self.sectors.get_entry_count()
+        self.sectors.get_sector_count()
     }
 
     /// Whether there is no open operation, no uncommitted write and nothing to restore.
@@ -267,6 +268,7 @@ impl<C> VolumeState<C> {
         }
         if is_answer {
             self.arrays[array].restart_silence(self.now);
+            self.arrays[array].answer_generation = self.scheduler.get_generation();
         }
         self.finish_survey_if_complete();
         self.run_woken_operations();
@@ -330,9 +332,20 @@ impl<C> VolumeState<C> {
             Step::CheckErasedVersion(version) => self.check_erased_version(id, version),
             Step::WaitStable => self.wait_for_stable(id)?,
             Step::Complete(_) => {
-                if let OpenOperation { context: Some(context), step: Step::Complete(result), .. } =
-                    self.remove_operation(id)
+                if let OpenOperation {
+                    context: Some(context),
+                    step: Step::Complete(result),
+                    start_time,
+                    preceding_count,
+                    ..
+                } = self.remove_operation(id)
                 {
+                    if matches!(result, Ok(Outcome::Read(_) | Outcome::Written(_) | Outcome::Unchanged)) {
+                        self.delay_meter.record_success(self.now - start_time, preceding_count);
+                        if is_later_generation(id.generation, self.newest_success_generation) {
+                            self.newest_success_generation = id.generation;
+                        }
+                    }
                     self.push_completion(context, result);
                 }
             }

@@ -20,6 +20,7 @@ impl<C> VolumeState<C> {
         let call_deadline = self.scheduler.get_first_deadline().map(|(deadline, _)| deadline);
         find_earliest([
             attach_deadline,
+            self.get_standby_deadline(),
             self.get_lifecycle_deadline(),
             self.get_lifecycle_renewal_time(),
             self.get_pause_deadline(),
@@ -29,13 +30,16 @@ impl<C> VolumeState<C> {
             self.delayed_operations.first().map(|_| self.now),
             self.recovery_deadline,
             call_deadline,
+            (!self.sectors.is_wiped()).then_some(self.now),
         ])
     }
 
     /// May be called at any time.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
+        self.sectors.continue_wipe();
         self.finish_survey_if_complete();
+        self.continue_standby();
         self.expire_attach();
         self.expire_attach_locks();
         self.expire_recovery_waiters();

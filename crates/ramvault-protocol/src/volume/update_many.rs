@@ -28,7 +28,7 @@ impl<C> VolumeState<C> {
         let locations = self.check_batch(sectors.iter().copied())?;
         self.check_admission(&locations)?;
         for (&sector, location) in sectors.iter().zip(&locations) {
-            self.check_stalled_home_limit(sector, location.home, SectorAccess::Write)?;
+            self.check_stalled_home_limit(sector, *location, SectorAccess::Write)?;
         }
         let create_target = |(&sector, location)| {
             let entry = self.sectors.pin_sector(sector as u32, location);

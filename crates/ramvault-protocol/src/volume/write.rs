@@ -26,6 +26,7 @@ impl<C> VolumeState<C> {
                     return Ok(());
                 }
             }
+            self.check_commit_deadline(id, array)?;
             self.send_operation(id, array, self.next_version);
             self.next_version.counter += 1;
         }

@@ -159,6 +159,11 @@ impl ArrayWriter {
         match command {
             _ if self.state == attach::State::Fenced => {}
             ArrayCommand::Stop => self.clear_state(),
+            // A silent member's backoff also alternates between its address and its key.
+            ArrayCommand::RetryNow if self.state == attach::State::Probing => {
+                let answered_links = self.links.iter_mut().filter(|link| link.awaiting_since.is_none());
+                answered_links.for_each(|link| link.retry_now(now))
+            }
             ArrayCommand::RetryNow => self.links.iter_mut().for_each(|link| link.retry_now(now)),
             ArrayCommand::FinishQueuedWrites => self.exempt_queued_writes(),
             ArrayCommand::Probe => self.start_probe(),

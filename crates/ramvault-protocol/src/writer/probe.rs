@@ -1,7 +1,6 @@
 //! What members tell a signer before it asks for anything. None of it fences the owner.
 
 use super::ArrayWriter;
-use super::link::Link;
 use crate::{ArrayEvent, ArrayProbe};
 
 impl ArrayWriter {
@@ -25,7 +24,8 @@ impl ArrayWriter {
         // No read quorum avoids this many members.
         let veto_count = self.geometry.loss_tolerance() + 1;
         self.update_peer_check();
-        let count_links = |predicate: fn(&Link) -> bool| self.select_slots(predicate).len();
+        let ownerless_slots =
+            self.select_slots(|link| link.presence.is_some_and(|presence| !presence.is_owner_connected));
         let is_reachable = self.has_read_quorum();
         let partitioned_slots =
             self.select_slots(|link| link.presence.is_some_and(|presence| presence.lacks_quorum));
@@ -34,9 +34,10 @@ impl ArrayWriter {
             is_reachable,
             is_partitioned: (!is_reachable || self.has_peer_quorum == Some(false))
                 && partitioned_slots.len() >= veto_count,
-            is_owner_connected: self.record.owner.is_some()
-                && count_links(|link| link.presence.is_some_and(|presence| !presence.is_owner_connected))
-                    < veto_count,
+            is_owner_connected: self.record.owner.is_some() && ownerless_slots.len() < veto_count,
+            is_owner_absent: self.record.owner.is_none()
+                || ownerless_slots.intersection(self.find_reachable_voters()).len()
+                    >= self.geometry.read_quorum(),
             is_owner_report_pending: self.get_report_deadline().is_some(),
             has_peer_quorum: self.has_peer_quorum,
             lifecycle: self.record.lifecycle,

@@ -8,6 +8,7 @@ mod losses;
 mod majority_seal;
 mod model;
 mod ordering;
+mod overload;
 mod placement;
 mod preload;
 mod random_schedules;

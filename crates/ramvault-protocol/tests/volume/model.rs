@@ -108,6 +108,7 @@ impl ModelArray {
                     epoch: self.owner_epoch,
                     is_reachable: true,
                     is_owner_connected: self.is_owner_connected,
+                    is_owner_absent: !self.is_owner_connected,
                     ..ArrayProbe::default()
                 })
             }

@@ -476,9 +476,7 @@ fn a_burst_of_reads_or_discards_to_a_silent_home_refuses_no_call_to_another() {
     }
 }
 
-/// Open: `journal/bugs/silent-home-took-all-open-operations.md`.
 #[test]
-#[should_panic(expected = "the read of home 0 ended as Some(Err(Overloaded")]
 fn a_burst_in_the_first_second_of_a_homes_silence_refuses_no_call_to_another() {
     assert_burst_spares_home_0(WriteRouting::AlwaysDirect, Duration::ZERO, |world, signer, sectors| {
         world.write(signer, sectors[1])

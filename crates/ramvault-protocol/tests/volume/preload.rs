@@ -1,5 +1,6 @@
 //! Attaching with labels alone, and the background load.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ramvault_protocol::volume::{
@@ -127,7 +128,7 @@ fn the_whole_volume_is_loaded_in_small_batches_and_after_an_outage() {
     world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
     while world.run_round_trip(signer, 0) | world.run_round_trip(signer, 1) {
         let connections = world.signers[signer].connections.iter();
-        assert!(connections.map(|connection| connection.unordered_commands.len()).sum::<usize>() <= 128);
+        assert!(connections.map(|connection| connection.unordered_commands.len()).max() <= Some(128));
     }
     assert!(world.signers[signer].state.get_unloaded_count() >= 493);
 
@@ -189,4 +190,39 @@ fn eviction_stops_at_an_unreadable_line_until_a_read_of_it_succeeds() {
     world.read(successor, 0);
     world.run_all_arrays(successor);
     world.get_written_version(batch);
+}
+
+#[test]
+fn the_background_load_replaces_no_value_that_was_written_after_its_read() {
+    let config = VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() };
+    let mut world = World::new(64, 2, 4, config);
+    let signer = start_successor(&mut world);
+    world.run_arrays(signer, &[CACHE]);
+    while world.signers[signer].connections[0].unordered_commands.is_empty() {
+        world.run_round_trip(signer, 0);
+    }
+    for command in std::mem::take(&mut world.signers[signer].connections[0].unordered_commands) {
+        world.execute_command(signer, 0, command);
+    }
+    let delayed_events = std::mem::take(&mut world.signers[signer].connections[0].events);
+    world.commit_writes(signer, 0..64);
+    delayed_events.into_iter().for_each(|event| world.deliver_event(signer, 0, event));
+    assert_eq!(world.read_all_sectors(signer), []);
+}
+
+#[test]
+fn a_fenced_signer_wipes_the_volume_in_steps() {
+    let config = VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() };
+    let mut world = World::new(8_192, 2, 4, config);
+    let signer = world.attach_signer();
+    let body = world.create_body();
+    let write =
+        SectorWrite { sector: world.find_sectors(0)[0], body: Some(body.clone()), expected_version: None };
+    world.submit(signer, Operation::Write(write));
+    world.commit_writes(signer, 100..120);
+    let reference_count = Arc::strong_count(&body);
+    world.deliver_event(signer, CACHE, ArrayEvent::Fenced { epoch: 2 });
+    assert_eq!(Arc::strong_count(&body), reference_count);
+    world.advance_time(signer, Duration::ZERO);
+    assert_eq!(Arc::strong_count(&body), reference_count - 1);
 }

@@ -254,6 +254,10 @@ impl Schedule {
             assert!((self.count_lines_newer_than_homes()..=line_count).contains(&state.get_dirty_count()));
             assert_eq!(state.get_unloaded_count(), 0);
             match self.world.config.keep_volume_in_memory {
+                // The background load skips a sector that is corrupt.
+                true if self.has_faults || self.has_losses => {
+                    assert!(state.get_resident_count() as u64 <= self.world.layout.capacity())
+                }
                 true => assert_eq!(state.get_resident_count() as u64, self.world.layout.capacity()),
                 false => {
                     assert!(state.get_resident_count() <= self.world.config.read_cache_sectors + line_count)
@@ -322,7 +326,10 @@ fn classify_result(result: Option<&OperationResult>) -> &'static str {
         }
         Some(Err(VolumeError::Overloaded(Overload::CacheLines { .. }))) => "overloaded: lines",
         Some(Err(VolumeError::Overloaded(
-            Overload::OpenOperations { .. } | Overload::HeaderReads { .. },
+            Overload::OpenOperations { .. }
+            | Overload::HeaderReads { .. }
+            | Overload::Deadline { .. }
+            | Overload::LateHome { .. },
         ))) => "overloaded: operations",
         Some(Err(VolumeError::Overloaded(Overload::OpenWrites { .. }))) => "overloaded: writes",
         Some(Err(

@@ -1,11 +1,13 @@
-//! A standby beside a signer that is changing the volume's lifecycle.
+//! When a standby may take over.
+
+use std::time::Duration;
 
 use ramvault_protocol::message::OwnerQuery;
-use ramvault_protocol::volume::{Operation, WriteRouting};
+use ramvault_protocol::volume::{Operation, VolumeError, VolumeState, VolumeStatus, WriteRouting};
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayId, ArrayProbe, Lifecycle, NodeKey, Slot, VolumeId};
 
 use crate::model::UNAVAILABILITY;
-use crate::world::{CACHE, World, create_world};
+use crate::world::{CACHE, SECOND, World, create_world};
 
 /// Returns the arrays that `owner` reports to a standby, if it answers.
 fn query_owner(world: &mut World, owner: usize) -> Option<Vec<u32>> {
@@ -80,4 +82,81 @@ fn a_standby_takes_over_beside_an_importing_home_that_the_owner_misses() {
     world.deliver_event(standby, CACHE, ArrayEvent::OwnerReport { unavailable_arrays: vec![1] });
     world.run_arrays(standby, &[0, CACHE]);
     assert_eq!(world.arrays[CACHE].owner_epoch, 2);
+}
+
+fn start_standby(world: &mut World) -> usize {
+    world.add_signer(VolumeState::new_standby(world.layout.clone(), world.config.clone(), world.now))
+}
+
+/// Returns the cache array's epoch after `duration` of one report.
+fn report_owner(
+    world: &mut World,
+    standby: usize,
+    (is_owner_connected, is_owner_absent): (bool, bool),
+    duration: Duration,
+) -> u32 {
+    let epoch = world.arrays[CACHE].owner_epoch;
+    let probe = ArrayProbe {
+        epoch,
+        is_reachable: true,
+        is_owner_connected,
+        is_owner_absent,
+        ..ArrayProbe::default()
+    };
+    world.deliver_event(standby, CACHE, ArrayEvent::Probed(probe));
+    world.advance_time(standby, duration);
+    world.run_all_arrays(standby);
+    world.arrays[CACHE].owner_epoch
+}
+
+const CONNECTED: (bool, bool) = (true, false);
+const PARTLY_CONNECTED: (bool, bool) = (false, false);
+const ABSENT: (bool, bool) = (false, true);
+
+#[test]
+fn a_standby_waits_for_any_time_until_a_read_quorum_has_lost_the_owner() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let owner = world.attach_signer();
+    world.commit_writes(owner, 0..64);
+    world.arrays[CACHE].is_owner_connected = true;
+    let standby = start_standby(&mut world);
+    world.run_all_arrays(standby);
+    let brief_duration = Duration::from_millis(15);
+    for (report, duration) in [
+        (CONNECTED, 60 * SECOND),
+        (PARTLY_CONNECTED, 60 * SECOND),
+        (ABSENT, brief_duration),
+        (CONNECTED, SECOND),
+        (ABSENT, brief_duration),
+    ] {
+        assert_eq!(
+            report_owner(&mut world, standby, report, duration),
+            1,
+            "after {report:?} for {duration:?}"
+        );
+    }
+    assert_eq!(report_owner(&mut world, standby, ABSENT, brief_duration), 2);
+    assert_eq!(world.read_all_sectors(standby), []);
+}
+
+#[test]
+fn a_standby_that_loses_the_race_waits_for_the_winner() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let standbys = [(); 2].map(|()| start_standby(&mut world));
+    standbys.into_iter().for_each(|standby| world.run_all_arrays(standby));
+    standbys.into_iter().for_each(|standby| world.advance_time(standby, Duration::from_millis(50)));
+    world.arrays[CACHE].is_owner_connected = true;
+    standbys.into_iter().for_each(|standby| world.run_all_arrays(standby));
+    assert_eq!(world.signers[standbys[0]].state.get_status(), &VolumeStatus::Serving { epoch: 1 });
+    assert_eq!(report_owner(&mut world, standbys[1], CONNECTED, 60 * SECOND), 1);
+    assert_eq!(report_owner(&mut world, standbys[1], ABSENT, SECOND), 2);
+}
+
+#[test]
+fn a_standby_that_never_reaches_the_cache_array_fails() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let standby = start_standby(&mut world);
+    world.advance_time(standby, 9 * SECOND);
+    let status = world.signers[standby].state.get_status();
+    assert!(matches!(status, VolumeStatus::Failed(VolumeError::Unavailable(_))), "{status:?}");
 }

@@ -77,7 +77,10 @@ impl World {
     }
 
     pub fn start_signer(&mut self) -> usize {
-        let state = VolumeState::new(self.layout.clone(), self.config.clone(), self.now);
+        self.add_signer(VolumeState::new(self.layout.clone(), self.config.clone(), self.now))
+    }
+
+    pub fn add_signer(&mut self, state: VolumeState<usize>) -> usize {
         let connections = self.arrays.iter().map(|_| Connection::default()).collect();
         self.signers.push(Signer { state, connections, has_crashed: false, epoch: 0 });
         self.drain_outputs(self.signers.len() - 1);

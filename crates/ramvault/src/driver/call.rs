@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use ramvault_protocol::Timestamp;
-use ramvault_protocol::volume::{Operation, OperationId, Outcome, SectorValue, UpdateDecision, VolumeState};
+use ramvault_protocol::volume::{
+    Operation, OperationId, Outcome, SectorValue, SectorWrite, UpdateDecision, VolumeState,
+};
 use smallvec::SmallVec;
 
 use super::UpdateLock;
@@ -28,12 +30,34 @@ pub(super) enum Input {
 }
 
 impl Input {
+    /// Starts the cache miss on which `prefetch_state` would wait.
+    pub fn prefetch_index(&self, volume: &VolumeState<Request>) {
+        match self {
+            Self::Call {
+                call:
+                    Call::Operation(
+                        Ok(Operation::Read { sector } | Operation::Write(SectorWrite { sector, .. })),
+                        _,
+                    )
+                    | Call::BeginUpdate(sector, _),
+                ..
+            } => volume.prefetch_index(*sector),
+            Self::Call { call: Call::UpdateMany(sectors, ..), .. } => {
+                sectors.iter().for_each(|&sector| volume.prefetch_index(sector))
+            }
+            _ => {}
+        }
+    }
+
     pub fn prefetch_state(&self, volume: &VolumeState<Request>) {
         match self {
             Self::Call { call: Call::Operation(Ok(operation), _), .. } => {
                 volume.prefetch_operation(operation)
             }
             Self::Call { call: Call::BeginUpdate(sector, _), .. } => volume.prefetch_sector(*sector),
+            Self::Call { call: Call::UpdateMany(sectors, ..), .. } => {
+                sectors.iter().for_each(|&sector| volume.prefetch_sector(sector))
+            }
             Self::FinishUpdate { id, decision, .. } => volume.prefetch_decision(*id, decision),
             _ => {}
         }

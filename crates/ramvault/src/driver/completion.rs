@@ -92,6 +92,8 @@ impl Owner {
             self.driver.admitted_count.fetch_add(open_count.wrapping_sub(self.admitted_count), SeqCst);
             self.admitted_count = open_count;
         }
+        let estimate = self.volume.update_delay_estimate(self.driver.admitted_count.load(SeqCst));
+        self.driver.delay_estimate.store(estimate);
         self.publish_metrics(open_count);
         self.deliveries.flush(|delivery| arrays.start_delivery(delivery));
         if *self.volume.get_status() != VolumeStatus::Attaching

@@ -32,7 +32,7 @@ use std::sync::atomic::Ordering::SeqCst;
 #[cfg(not(test))]
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_channel::oneshot;
 use ramvault_protocol::Timestamp;
@@ -46,6 +46,7 @@ pub(crate) use self::descriptors::reserve_descriptors;
 pub(crate) use self::start::StateConstructor;
 use crate::metrics::Metrics;
 use crate::operation::OutcomeReceiver;
+use crate::overload::SharedEstimate;
 use crate::{Error, Overload};
 
 /// The callers' side of an attached volume. Only `get_metrics` takes a lock.
@@ -56,6 +57,8 @@ pub(crate) struct Driver {
     /// The calls in `inputs` plus the open operations.
     admitted_count: AtomicUsize,
     max_open_operations: usize,
+    operation_timeout: Duration,
+    delay_estimate: SharedEstimate,
     /// Refusals that the volume thread never sees.
     refusal_count: AtomicU64,
     /// Set before `inputs` closes.
@@ -76,6 +79,8 @@ impl Driver {
             inputs,
             admitted_count: AtomicUsize::new(0),
             max_open_operations,
+            operation_timeout: Duration::MAX,
+            delay_estimate: SharedEstimate::default(),
             refusal_count: AtomicU64::new(0),
             has_thread_failed: AtomicBool::new(false),
             metrics: Mutex::default(),
@@ -119,28 +124,31 @@ impl Driver {
     }
 
     fn send_call(&self, call: Call, deadline: Option<Instant>) {
+        let deadline = deadline.map(|deadline| deadline.saturating_duration_since(self.clock_origin));
+        let submit_time = self.get_time();
         if !self.inputs.is_closed()
-            && let Err(error) = self.admit_call()
+            && let Err(cause) = self.admit_call(submit_time, deadline)
             && !self.is_forked()
         {
-            return call.create_refusal(error).send();
+            self.refusal_count.fetch_add(1, SeqCst);
+            return call.create_refusal(Error::Overloaded { cause }).send();
         }
-        let deadline = deadline.map(|deadline| deadline.saturating_duration_since(self.clock_origin));
-        self.send_input(Input::Call { call, submit_time: self.get_time(), deadline });
+        self.send_input(Input::Call { call, submit_time, deadline });
     }
 
     /// Refuses on the caller's thread, because the volume thread's time is what an overloaded volume lacks.
-    fn admit_call(&self) -> Result<(), Error> {
-        let limit = self.max_open_operations;
-        if self
-            .admitted_count
-            .fetch_update(SeqCst, SeqCst, |count| (count < limit).then(|| count + 1))
-            .is_ok()
-        {
-            return Ok(());
-        }
-        self.refusal_count.fetch_add(1, SeqCst);
-        Err(Error::Overloaded { cause: Overload::OpenOperations { limit } })
+    fn admit_call(&self, now: Timestamp, deadline: Option<Timestamp>) -> Result<(), Overload> {
+        let timeout = deadline.map_or(self.operation_timeout, |deadline| deadline.saturating_sub(now));
+        let (estimate, limit) = (self.delay_estimate.load(), self.max_open_operations);
+        let mut result = Ok(());
+        let _ = self.admitted_count.fetch_update(SeqCst, SeqCst, |count| {
+            result = match count < limit {
+                true => estimate.check_call(now, count, timeout),
+                false => Err(Overload::OpenOperations { limit }),
+            };
+            result.is_ok().then(|| count + 1)
+        });
+        result
     }
 
     fn send_input(&self, input: Input) {

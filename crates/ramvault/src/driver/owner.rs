@@ -172,6 +172,7 @@ impl Owner {
         let mut inputs = inputs.drain(..);
         while inputs.len() > 0 {
             let chunk = inputs.as_slice().iter().take(PREFETCH_CHUNK_LENGTH);
+            chunk.clone().for_each(|input| input.prefetch_index(&self.volume));
             chunk.for_each(|input| input.prefetch_state(&self.volume));
             for input in inputs.by_ref().take(PREFETCH_CHUNK_LENGTH) {
                 match self.volume.is_holding_calls() {
@@ -186,6 +187,7 @@ impl Owner {
         match input {
             Input::Call { call, submit_time, deadline } => {
                 self.admitted_count += 1;
+                self.volume.record_input_delay(now.saturating_sub(submit_time));
                 if self.is_closing() {
                     self.deliveries.next.answers.push(call.create_refusal(Error::Closed));
                 } else if let Err(error) = self.volume.check_deadline(now, deadline) {

@@ -75,7 +75,10 @@ impl Driver {
         }
 
         let (input_sender, inputs) = create_mailbox(Arc::clone(&volume_group.wake));
-        let driver = Arc::new(Self::new(options.max_open_operations, input_sender));
+        let driver = Arc::new(Self {
+            operation_timeout: options.operation_timeout,
+            ..Self::new(options.max_open_operations, input_sender)
+        });
         let polling_duration = if options.polling { POLLING_DURATION } else { Duration::ZERO };
         let io_cpus = options.tuning.io_thread_cpus.clone();
         let mut network = Network::new(volume_group, home_count, driver.clock_origin, io_cpus);

@@ -1,0 +1,134 @@
+//! Predicts a new call's latency from the number of calls ahead of it (`journal/overload.md`).
+
+use std::mem;
+use std::time::Duration;
+
+use super::Overload;
+use crate::Timestamp;
+
+/// Fewer open calls are no backlog, so a call behind them is always admitted.
+const MIN_BACKLOG_COUNT: usize = 64;
+/// At ten times the capacity, each success of a window lets ten more calls in.
+const WINDOW_SUCCESS_COUNT: usize = 16;
+/// An estimate lasts for this long without a success, or for its queue delay.
+const MIN_LIFETIME: Duration = Duration::from_millis(100);
+/// The first window of a backlog has no estimate to take its lifetime from.
+const MAX_FIRST_WINDOW: Duration = Duration::from_millis(250);
+/// A call keeps half of its time for the variation between calls, but at most this.
+const MAX_MARGIN: Duration = Duration::from_secs(1);
+/// No call is refused until calls have really queued for 1 / this of its budget.
+const MAX_EXTRAPOLATION_FACTOR: u32 = 16;
+
+/// What recent calls have measured. The default admits every call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DelayEstimate {
+    /// The latency of a call that waits for no other.
+    pub min_latency: Duration,
+    /// The mean latency of recent calls above `min_latency`.
+    pub queue_delay: Duration,
+    /// What each open call adds to the latency of a new one.
+    pub delay_per_call: Duration,
+    pub expiry_time: Timestamp,
+}
+
+impl DelayEstimate {
+    /// Refuses a call that has `timeout` left, unless it is likely to finish behind `open_count` others.
+    pub fn check_call(&self, now: Timestamp, open_count: usize, timeout: Duration) -> Result<(), Overload> {
+        if open_count < MIN_BACKLOG_COUNT || self.expiry_time <= now {
+            return Ok(());
+        }
+        let slack = timeout.saturating_sub(self.min_latency);
+        let budget = slack - (slack / 2).min(MAX_MARGIN);
+        let delay = self.delay_per_call.saturating_mul(open_count.try_into().unwrap_or(u32::MAX));
+        if delay <= budget || self.queue_delay < budget / MAX_EXTRAPOLATION_FACTOR {
+            return Ok(());
+        }
+        Err(Overload::Deadline { expected_latency: self.min_latency.saturating_add(delay), timeout })
+    }
+}
+
+#[derive(Default)]
+struct Window {
+    success_count: usize,
+    total_latency: Duration,
+    /// The calls that were open when each success began.
+    total_open_count: usize,
+}
+
+/// Decayed sums over about one turnover of the backlog.
+#[derive(Default)]
+struct Sums {
+    success_count: f64,
+    seconds: f64,
+    queue_seconds: f64,
+    open_count: f64,
+}
+
+#[derive(Default)]
+pub(super) struct DelayMeter {
+    window: Window,
+    /// Set by the first success of a backlog, so that the stall that caused it is not taken for slow service.
+    window_start_time: Option<Timestamp>,
+    sums: Sums,
+    min_latency: Option<Duration>,
+    /// How long the last call waited for the volume's thread, and how many calls wait now.
+    pub input_delay: Duration,
+    pub input_count: usize,
+    estimate: DelayEstimate,
+}
+
+impl DelayMeter {
+    /// Failures do not count: those of a silent home say nothing about the others.
+    pub fn record_success(&mut self, latency: Duration, open_count: usize) {
+        self.window.success_count += 1;
+        self.window.total_latency = self.window.total_latency.saturating_add(latency);
+        self.window.total_open_count += open_count;
+        self.min_latency = Some(self.min_latency.map_or(latency, |earlier| earlier.min(latency)));
+    }
+
+    pub fn get_min_latency(&self) -> Duration {
+        self.min_latency.unwrap_or_default()
+    }
+
+    /// Call after each batch of inputs.
+    pub fn update_estimate(&mut self, now: Timestamp, open_count: usize) -> DelayEstimate {
+        let start_time = self.window_start_time.filter(|_| now < self.estimate.expiry_time);
+        match start_time {
+            Some(_) if self.window.success_count < WINDOW_SUCCESS_COUNT => {}
+            Some(start_time) => self.finish_window(now, now - start_time, open_count),
+            None => {
+                let has_backlog =
+                    mem::take(&mut self.window).success_count > 0 && open_count >= MIN_BACKLOG_COUNT;
+                (self.window_start_time, self.sums) = (has_backlog.then_some(now), Sums::default());
+                let expiry_time =
+                    if has_backlog { now.saturating_add(MAX_FIRST_WINDOW) } else { Timestamp::ZERO };
+                self.estimate = DelayEstimate { expiry_time, ..DelayEstimate::default() };
+            }
+        }
+        self.estimate
+    }
+
+    fn finish_window(&mut self, now: Timestamp, duration: Duration, open_count: usize) {
+        let window = mem::take(&mut self.window);
+        let (success_count, min_latency) = (window.success_count as f64, self.get_min_latency());
+        let mean_latency = window.total_latency / window.success_count as u32;
+        let queue_delay = mean_latency.saturating_sub(min_latency).saturating_add(self.input_delay);
+        let turnover_count = open_count.max(MIN_BACKLOG_COUNT) as f64;
+        let (sums, decay) = (&mut self.sums, turnover_count / (turnover_count + success_count));
+        sums.success_count = sums.success_count * decay + success_count;
+        sums.seconds = sums.seconds * decay + duration.as_secs_f64();
+        sums.queue_seconds = sums.queue_seconds * decay + success_count * queue_delay.as_secs_f64();
+        sums.open_count = sums.open_count * decay + window.total_open_count as f64;
+        // Both are Little's law. The latency overstates the delay after a stall, and the rate beside a silent home.
+        let seconds_per_call = (sums.queue_seconds / sums.open_count).min(sums.seconds / sums.success_count);
+        let has_backlog =
+            open_count.max(window.total_open_count / window.success_count) >= MIN_BACKLOG_COUNT / 2;
+        self.window_start_time = has_backlog.then_some(now);
+        self.estimate = DelayEstimate {
+            min_latency,
+            queue_delay,
+            delay_per_call: Duration::try_from_secs_f64(seconds_per_call).unwrap_or_default(),
+            expiry_time: now.saturating_add(queue_delay.max(MIN_LIFETIME)),
+        };
+    }
+}

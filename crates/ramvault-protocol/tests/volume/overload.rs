@@ -1,0 +1,203 @@
+//! Open-loop load on arrays behind one link of limited rate, in virtual time.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ramvault_codec::SecretBytes;
+use ramvault_protocol::volume::{
+    DelayEstimate, Operation, SectorWrite, VolumeConfig, VolumeError, VolumeLayout, VolumeState, WriteRouting,
+};
+use ramvault_protocol::{ArrayCommand, ArrayEvent};
+
+use crate::model::{Connection, ModelArray};
+
+const SECTOR_COUNT: u32 = 4_096;
+const CACHE: usize = 4;
+const STEP: Duration = Duration::from_micros(250);
+const MILLISECOND: Duration = Duration::from_millis(1);
+const DEADLINE: Option<Duration> = Some(Duration::from_millis(50));
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Tally {
+    success_count: u32,
+    /// Refused before the volume saw the call.
+    refusal_count: u32,
+    /// Failed later, without effect.
+    failure_count: u32,
+    unknown_count: u32,
+}
+
+struct Load {
+    state: VolumeState<()>,
+    arrays: Vec<(ModelArray, Connection)>,
+    now: Duration,
+    /// The link's time for one sector.
+    service_time: Duration,
+    round_trip: Duration,
+    link_idle_time: Duration,
+    events: VecDeque<(Duration, usize, ArrayEvent)>,
+    silent_arrays: Range<usize>,
+    is_reading: bool,
+    estimate: DelayEstimate,
+    call_count: u64,
+    tally: Tally,
+}
+
+impl Load {
+    fn start(capacity_per_second: u32, round_trip: Duration) -> Self {
+        let layout = VolumeLayout::new(SECTOR_COUNT.into(), CACHE, 64, 8, [7; 16]).unwrap();
+        let config = VolumeConfig {
+            write_routing: WriteRouting::AlwaysDirect,
+            read_cache_sectors: 0,
+            max_open_confirmations: 1_000,
+            ..Default::default()
+        };
+        let mut load = Self {
+            state: VolumeState::new(layout, config, Duration::ZERO),
+            arrays: (0..=CACHE).map(|_| (ModelArray::new(SECTOR_COUNT), Connection::default())).collect(),
+            now: Duration::ZERO,
+            service_time: Duration::from_secs(1) / capacity_per_second,
+            round_trip,
+            link_idle_time: Duration::ZERO,
+            events: VecDeque::new(),
+            silent_arrays: 0..0,
+            is_reading: false,
+            estimate: DelayEstimate::default(),
+            call_count: 0,
+            tally: Tally::default(),
+        };
+        load.run(0, None, round_trip * 10);
+        load.run(100, None, Duration::from_secs(1));
+        load
+    }
+
+    /// Follows the library's driver.
+    fn submit_call(&mut self, timeout: Option<Duration>) {
+        self.call_count += 1;
+        let (open_count, default_timeout) =
+            (self.state.get_open_operation_count(), self.state.get_config().operation_timeout);
+        if open_count >= self.state.get_config().max_open_operations
+            || self.estimate.check_call(self.now, open_count, timeout.unwrap_or(default_timeout)).is_err()
+        {
+            return self.tally.refusal_count += 1;
+        }
+        let sector = self.call_count * 2_654_435_761 % u64::from(SECTOR_COUNT);
+        let write =
+            SectorWrite { sector, body: Some(Arc::new(SecretBytes::zeroed(8))), expected_version: None };
+        let operation = if self.is_reading { Operation::Read { sector } } else { Operation::Write(write) };
+        self.state.submit_with_deadline(self.now, operation, timeout.map(|timeout| self.now + timeout), ());
+    }
+
+    fn run_step(&mut self) {
+        while let Some((array, command)) = self.state.poll_command() {
+            if self.silent_arrays.contains(&array) {
+                continue;
+            }
+            let has_sector = matches!(command, ArrayCommand::Write { .. } | ArrayCommand::Read { .. });
+            let mut time = self.now;
+            if has_sector {
+                self.link_idle_time = self.link_idle_time.max(self.now) + self.service_time;
+                time = self.link_idle_time;
+            }
+            let (model, connection) = &mut self.arrays[array];
+            model.execute(connection, command);
+            model.superseded.clear();
+            for event in connection.events.drain(..) {
+                let index = self.events.partition_point(|(other, ..)| *other <= time + self.round_trip);
+                self.events.insert(index, (time + self.round_trip, array, event));
+            }
+        }
+        self.now += STEP;
+        while let Some((_, array, event)) = self.events.pop_front_if(|(time, ..)| *time <= self.now) {
+            self.state.handle_event(self.now, array, event);
+        }
+        self.state.handle_timeout(self.now);
+        while let Some(completion) = self.state.poll_completion() {
+            match completion.result {
+                Ok(_) => self.tally.success_count += 1,
+                Err(VolumeError::OutcomeUnknown(_)) => self.tally.unknown_count += 1,
+                Err(_) => self.tally.failure_count += 1,
+            }
+        }
+        self.estimate = self.state.update_delay_estimate(self.state.get_open_operation_count());
+    }
+
+    /// Returns the calls that have ended since the last run.
+    fn run(&mut self, rate: u32, timeout: Option<Duration>, duration: Duration) -> Tally {
+        let (start_time, mut submitted_count) = (self.now, 0);
+        while self.now < start_time + duration {
+            while submitted_count < ((self.now - start_time) * rate).as_secs() {
+                self.submit_call(timeout);
+                submitted_count += 1;
+            }
+            self.run_step();
+        }
+        std::mem::take(&mut self.tally)
+    }
+
+    /// Delays every answer, also those to later requests, until `duration` from now.
+    fn stall_link(&mut self, duration: Duration) {
+        self.link_idle_time = self.now + duration;
+        self.events.iter_mut().for_each(|(time, ..)| *time += duration);
+    }
+}
+
+impl Tally {
+    fn count_errors(self) -> u32 {
+        self.refusal_count + self.failure_count + self.unknown_count
+    }
+}
+
+#[test]
+fn an_overload_keeps_its_goodput_and_is_refused_at_once() {
+    let cases =
+        [(20_000, DEADLINE, 4), (20_000, None, 4), (1_000, None, 40), (1_000, Some(500 * MILLISECOND), 20)];
+    for ((capacity, timeout, seconds), factor) in cases.into_iter().flat_map(|case| [(case, 2), (case, 10)]) {
+        for is_reading in [false, true] {
+            let mut load = Load { is_reading, ..Load::start(capacity, MILLISECOND) };
+            let tally = load.run(capacity * factor, timeout, Duration::from_secs(seconds.into()));
+            let context = format!(
+                "{factor} times {capacity}/s, timeout {timeout:?}, is_reading {is_reading}: {tally:?}"
+            );
+            assert!(tally.success_count >= capacity * seconds / 100 * 95, "{context}");
+            assert!(tally.unknown_count * 1_000 < tally.success_count, "{context}");
+            assert!(tally.failure_count * 20 < tally.refusal_count.max(tally.success_count), "{context}");
+        }
+    }
+}
+
+#[test]
+fn a_sustainable_load_is_admitted_again_after_an_overload() {
+    let mut load = Load::start(20_000, MILLISECOND);
+    load.run(200_000, DEADLINE, 500 * MILLISECOND);
+    load.run(10_000, DEADLINE, 100 * MILLISECOND);
+    assert_eq!(load.run(10_000, DEADLINE, 500 * MILLISECOND).count_errors(), 0);
+}
+
+#[test]
+fn a_long_round_trip_is_no_backlog() {
+    let mut load = Load::start(50_000, 20 * MILLISECOND);
+    assert_eq!(load.run(20_000, DEADLINE, Duration::from_secs(2)).count_errors(), 0);
+}
+
+#[test]
+fn a_stall_refuses_no_call_that_can_outlast_it() {
+    for rate in [10, 200, 4_000] {
+        let mut load = Load::start(20_000, MILLISECOND);
+        load.run(rate, None, Duration::from_secs(1));
+        load.stall_link(Duration::from_secs(2));
+        let mut error_count = load.run(rate, None, Duration::from_secs(2) + 5 * MILLISECOND).count_errors();
+        (0..4_096).for_each(|_| load.submit_call(None));
+        error_count += load.run(rate, None, Duration::from_secs(2)).count_errors();
+        assert_eq!(error_count, 0, "rate {rate}");
+    }
+}
+
+#[test]
+fn the_open_calls_of_a_silent_home_are_no_backlog() {
+    let mut load = Load { silent_arrays: 0..2, ..Load::start(20_000, MILLISECOND) };
+    load.run(2_000, None, Duration::from_secs(3));
+    assert_eq!(load.run(2_000, DEADLINE, Duration::from_secs(1)).refusal_count, 0);
+}
