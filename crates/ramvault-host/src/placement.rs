@@ -1,11 +1,13 @@
 //! Chooses a host for each enclave, so that the loss of one failure domain loses no array. It does no I/O.
 
+mod conversion;
 mod groups;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use conversion::{ConversionStep, CurrentArray, choose_conversion_step, plan_conversion};
 pub(crate) use groups::{ArrayShape, GroupingPolicy, VolumePlan, plan_volume};
 
 /// A host and what it can still take.
@@ -90,6 +92,8 @@ pub(crate) enum PlacementError {
         "every eligible host, such as {host}, already has the limit of {enclave_count} enclaves; add a host"
     )]
     TooManyEnclaves { host: String, enclave_count: usize },
+    #[error("the arrays already share enclaves in groups of another size, and a conversion divides no group")]
+    AlreadyGrouped,
 }
 
 #[derive(Clone)]
@@ -154,9 +158,24 @@ impl Planner {
         Ok(host.get_location())
     }
 
-    fn count_domains(&self) -> usize {
+    pub fn count_domains(&self) -> usize {
         BTreeSet::from_iter(self.candidates.iter().map(|host| &host.domain)).len()
     }
+}
+
+/// Combines the siblings that the arrays of one enclave have. In each domain, the array with the most counts.
+pub(crate) fn merge_siblings(arrays: impl IntoIterator<Item = Vec<Location>>) -> Vec<Location> {
+    let mut merged = BTreeMap::<String, Vec<Location>>::new();
+    for mut siblings in arrays {
+        siblings.sort_by(|left, right| left.domain.cmp(&right.domain));
+        for locations in siblings.chunk_by(|left, right| left.domain == right.domain) {
+            let largest = merged.entry(locations[0].domain.clone()).or_default();
+            if locations.len() > largest.len() {
+                *largest = locations.to_vec();
+            }
+        }
+    }
+    merged.into_values().flatten().collect()
 }
 
 fn count_in_domain(locations: &[Location], host: &Candidate) -> usize {

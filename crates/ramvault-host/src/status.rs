@@ -162,6 +162,8 @@ pub struct MemberReport {
     /// It has proven that its refill cannot finish.
     pub is_refill_blocked: bool,
     pub is_signer_connected: bool,
+    /// The connected signers of release 0.3.0.
+    pub version_5_client_count: usize,
     /// The signer's session ended in silence, so it may be paused or cut off.
     pub has_signer_timed_out: bool,
     /// The signer has said that it closed the volume, or none has attached.
@@ -238,6 +240,7 @@ impl From<EnclaveStatus> for MemberReport {
             refill_progress: compute_refill_progress(member),
             is_refill_blocked: member.is_refill_blocked,
             is_signer_connected: status.is_owner_connected,
+            version_5_client_count: status.transport.version_5_client_count,
             has_signer_timed_out: status.has_owner_timed_out,
             has_signer_detached: member.has_owner_detached || record.owner.is_none(),
             is_migration_source: member.is_migration_source,
@@ -437,6 +440,10 @@ impl ClusterStatus {
     /// Returns whether every member is healthy, and has a host that answers and so would restart it.
     pub fn is_healthy(&self) -> bool {
         self.get_state() == ArrayState::Healthy && self.iter_members().all(SlotStatus::has_answered)
+    }
+
+    pub fn get_member(&self, id: SlotId) -> &SlotStatus {
+        &self.arrays[id.array].members[usize::from(id.slot)]
     }
 
     pub fn iter_members(&self) -> impl Iterator<Item = &SlotStatus> {

@@ -286,6 +286,9 @@ impl Endpoint {
             slots: slots.collect(),
             connection_count: self.links.iter().flatten().count(),
             client_count: self.routes.iter().filter(|route| route.remote.slot.is_none()).count(),
+            version_5_client_count: (self.routes.iter())
+                .filter(|route| route.remote.slot.is_none() && route.remote.version <= 5)
+                .count(),
             last_inbound_refusal: self.last_inbound_refusal.clone(),
         }
     }

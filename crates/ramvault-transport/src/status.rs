@@ -54,6 +54,8 @@ pub struct TransportStatus {
     /// Open connections, including those still in their handshake.
     pub connection_count: usize,
     pub client_count: usize,
+    /// Those of `client_count` that cannot reach a shared enclave.
+    pub version_5_client_count: usize,
     /// The last refusal on an accepted connection.
     pub last_inbound_refusal: Option<Refusal>,
 }

@@ -6,6 +6,7 @@ mod chaos;
 mod chaos_signer;
 mod check_restart;
 mod completions;
+mod convert;
 mod create;
 mod declare_dead;
 mod demo;
@@ -70,6 +71,8 @@ pub enum Command {
     Migrate(migrate::Arguments),
     /// Replace every enclave with a new build, without stopping
     Upgrade(upgrade::Arguments),
+    /// Move the members of a volume that has an enclave for each into shared enclaves, without stopping
+    Convert(convert::Arguments),
     /// Restart or upgrade a host's daemon, or drain the host for a reboot
     RestartHost(restart_host::Arguments),
     /// Tell whether the arrays could lose these hosts at the moment; reserves nothing
@@ -110,6 +113,7 @@ impl Command {
             Self::AssignStandbys(arguments) => assign_standbys::run(arguments),
             Self::Migrate(arguments) => migrate::run(arguments),
             Self::Upgrade(arguments) => upgrade::run(arguments),
+            Self::Convert(arguments) => convert::run(arguments),
             Self::RestartHost(arguments) => restart_host::run(arguments),
             Self::CheckRestart(arguments) => check_restart::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),

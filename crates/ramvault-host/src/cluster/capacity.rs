@@ -15,6 +15,10 @@ pub(super) fn compute_member_bytes(layout: &Layout, get_bytes: fn(MemoryPlan) ->
     layout.arrays.iter().map(|array| array.compute_member_bytes(get_bytes)).collect()
 }
 
+pub(super) fn sum_member_bytes(member_bytes: &[u64], slots: &[SlotId]) -> u64 {
+    slots.iter().map(|id| member_bytes[id.array]).sum()
+}
+
 /// Returns the slots that the host has in `layout` or runs, also on a standby that `layout` has dropped.
 fn list_charged_slots(host_name: &str, layout: &Layout, status: &ClusterStatus) -> BTreeSet<SlotId> {
     let mut ids = BTreeSet::from_iter(layout.get_host_slots(host_name));
@@ -31,6 +35,12 @@ pub(super) fn has_foreign_slot(host_name: &str, layout: &Layout, status: &Cluste
     list_charged_slots(host_name, layout, status).iter().any(|&id| layout.get_member(id).host != host_name)
 }
 
+/// Describes the host as if it ran no slot of the volume.
+pub(super) fn describe_empty_host(host: &HostConfig, status: &ClusterStatus) -> Candidate {
+    let reported = status.hosts.iter().find(|other| other.name == host.name);
+    create_candidate(host, reported.and_then(|host| host.memory_capacity_bytes).unwrap_or(0))
+}
+
 /// Tables become resident as they are written, so each slot is charged its final size.
 pub(super) fn describe_target(
     host: &HostConfig,
@@ -38,11 +48,11 @@ pub(super) fn describe_target(
     layout: &Layout,
     status: &ClusterStatus,
 ) -> Candidate {
-    let reported = status.hosts.iter().find(|other| other.name == host.name);
-    let capacity_bytes = reported.and_then(|host| host.memory_capacity_bytes);
-    let mut candidate = create_candidate(host, capacity_bytes.unwrap_or(0));
-    for id in list_charged_slots(&host.name, layout, status) {
-        candidate.charge_enclave(member_bytes[id.array]);
+    let mut candidate = describe_empty_host(host, status);
+    candidate.enclave_limit = layout.enclave_limit;
+    candidate.free_port_count = candidate.free_port_count.saturating_sub(usize::from(layout.is_shared()));
+    for slots in layout.group_by_enclave(list_charged_slots(&host.name, layout, status)) {
+        candidate.charge_enclave(sum_member_bytes(member_bytes, &slots));
     }
     candidate
 }
@@ -65,12 +75,16 @@ impl Cluster {
             let charged = list_charged_slots(name, base, status);
             let mut candidate =
                 describe_target(self.deployment().get_host(name)?, &member_bytes, base, status);
-            for id in layout.get_host_slots(name).into_iter().filter(|id| !charged.contains(id)) {
+            let added = layout.get_host_slots(name).into_iter().filter(|id| !charged.contains(id));
+            for slots in layout.group_by_enclave(added) {
+                let enclave_bytes = sum_member_bytes(&member_bytes, &slots);
                 ensure!(
-                    candidate.has_capacity(member_bytes[id.array]),
-                    "cannot move {id}: host {name} has no memory or port for it any more; run the command again"
+                    candidate.has_capacity(enclave_bytes),
+                    "cannot move {}: host {name} has no memory or port for it any more, or has reached its limit of \
+                     enclaves; run the command again",
+                    slots[0]
                 );
-                candidate.charge_enclave(member_bytes[id.array]);
+                candidate.charge_enclave(enclave_bytes);
             }
         }
         Ok(())

@@ -5,6 +5,7 @@ mod capacity;
 mod claim;
 mod commit;
 mod compatibility;
+mod convert;
 mod create;
 mod dead_members;
 mod erase;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+pub use convert::ConversionOptions;
 pub use create::VolumeOptions;
 use host_set::HostSet;
 use parking_lot::Mutex;

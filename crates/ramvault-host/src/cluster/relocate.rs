@@ -1,22 +1,24 @@
 //! Moves all slots of one host to others.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ramvault_protocol::{MemoryPlan, PrefillKind};
 use ramvault_transport::MAX_SESSION_SILENCE;
 
-use super::capacity::{compute_member_bytes, describe_target};
+use super::capacity::{compute_member_bytes, describe_target, sum_member_bytes};
 use super::margin::get_attainable_margin;
 use super::replace::{Replacement, has_no_member, has_session, is_down};
 use super::standbys::may_have_unseen_occupant;
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
 use crate::control::{HostReport, Request};
-use crate::placement::{Location, Planner};
+use crate::placement::{Location, Planner, merge_siblings};
 use crate::status::Presence;
 use crate::{
-    ArrayState, ClusterStatus, HostConfig, Layout, MemberLayout, MemberState, SlotHosts, SlotId, SlotStatus,
+    ArrayState, ArrayStatus, ClusterStatus, HostConfig, Layout, MemberLayout, MemberState, SlotHosts, SlotId,
+    SlotStatus,
 };
 
 pub struct MoveOptions {
@@ -31,28 +33,34 @@ pub struct MoveOptions {
     pub timeout: Duration,
 }
 
-/// The unused targets of a move. Each array takes its own in the order of their placement, whichever slot moves
+/// The new host of one enclave's slots.
+pub(super) struct Target {
+    pub slots: Vec<SlotId>,
+    pub host: String,
+}
+
+/// The unused targets of a move. Each group takes its own in the order of their placement, whichever enclave moves
 /// next: the target that fills a domain raises the margin of every later step.
 struct TargetQueue<'a> {
-    /// Slots that stay on the standbys where they run.
-    in_place: BTreeMap<SlotId, &'a str>,
-    others: BTreeMap<SlotId, &'a str>,
+    /// Enclaves that stay on the standbys where they run.
+    in_place: Vec<&'a Target>,
+    others: Vec<&'a Target>,
 }
 
 impl<'a> TargetQueue<'a> {
-    fn new(targets: &'a BTreeMap<SlotId, String>, status: &ClusterStatus) -> Self {
-        let targets = targets.iter().map(|(&id, host)| (id, host.as_str()));
+    fn new(targets: &'a [Target], status: &ClusterStatus) -> Self {
         let (in_place, others) = targets
-            .partition(|(id, host)| status.arrays[id.array].members[usize::from(id.slot)].host == *host);
+            .iter()
+            .partition(|target| target.slots.iter().any(|&id| status.get_member(id).host == target.host));
         Self { in_place, others }
     }
 
-    fn take_target(&mut self, id: SlotId) -> &'a str {
-        let take_next = || {
-            let next = *self.others.keys().find(|other| other.array == id.array)?;
-            self.others.remove(&next)
-        };
-        self.in_place.remove(&id).or_else(take_next).expect("each slot has a target, and moves once")
+    fn take_target(&mut self, slots: &[SlotId]) -> &'a str {
+        let has_same_arrays =
+            |target: &&Target| target.slots.iter().map(|id| id.array).eq(slots.iter().map(|id| id.array));
+        let in_place = self.in_place.iter().find(|target| target.slots == slots).copied();
+        let take_next = || Some(self.others.remove(self.others.iter().position(has_same_arrays)?));
+        &in_place.or_else(take_next).expect("each enclave has a target, and moves once").host
     }
 }
 
@@ -77,49 +85,55 @@ impl Cluster {
         if !slots.is_empty() || ((may_have_occupant || has_standby) && !is_reachable(&status, &source)) {
             check_source(&status, &source, options.is_dead)?;
         }
-        let targets = self.place_slots(&layout, &status, &source, &slots, &options.targets)?;
+        let targets = self.place_enclaves(&layout, &status, &source, &slots, &options.targets)?;
         if !options.is_dead {
             self.check_move_margins(&layout, &status, &targets, options.margin)?;
         }
         let mut queue = TargetQueue::new(&targets, &status);
         // A slot that stays on its standby needs no new port.
-        let count_new_slots = |host: &String| queue.others.values().filter(|other| **other == host).count();
-        let slot_counts = targets.values().map(|host| (host.clone(), count_new_slots(host))).collect();
+        let count_new_enclaves =
+            |host: &String| queue.others.iter().filter(|other| other.host == *host).count();
+        let port_counts =
+            targets.iter().map(|Target { host, .. }| (host.clone(), count_new_enclaves(host))).collect();
         // A successor copies from its incumbent. But a firewall that cuts the source off is a reason to move.
         let is_cut_off = status
             .iter_members()
             .any(|member| member.host == source && !member.disconnected_hosts.is_empty());
         let peer_names = layout.iter_members().map(|(_, member)| member.host.as_str());
         let peer_names = peer_names.chain([source.as_str()]).filter(|name| *name != source || !is_cut_off);
-        self.hosts.check_reachability(&slot_counts, &peer_names.collect())?;
+        self.hosts.check_reachability(&port_counts, &peer_names.collect())?;
         let measurements: HashSet<_> =
-            targets.keys().map(|&id| layout.get_member(id).certificate.measurement).collect();
+            slots.iter().map(|&id| layout.get_member(id).certificate.measurement).collect();
         for measurement in measurements {
             self.hosts.restore_build(measurement, |host| is_reachable(&status, &host.name))?;
-            self.hosts
-                .distribute_build(measurement, |host| targets.values().any(|name| *name == host.name))?;
+            self.hosts.distribute_build(measurement, |host| {
+                targets.iter().any(|target| target.host == host.name)
+            })?;
         }
         self.publish_layout(layout.clone(), &status);
 
-        let mut move_slot = |layout: &mut Layout, slot: SlotId, status: &ClusterStatus| -> Result<()> {
-            let target = self.hosts.create_client(self.deployment().get_host(queue.take_target(slot))?);
-            let standby_host = self.find_standby_host(layout, status, slot);
-            let member = layout.get_member_mut(slot);
-            member.address = target.send_request(Request::ReserveSlot { slot })?;
-            member.host = target.host.name;
-            let array = &status.arrays[slot.array];
-            let join_segment = array.find_join_segment(slot.slot);
-            // Beside a blank enclave on the standby, the listed member runs elsewhere. One of segment 0 always does.
-            let is_in_place = standby_host.as_ref() == Some(&member.host)
-                && !array.members[usize::from(slot.slot)].report.is_blank
-                && join_segment > Some(0);
-            member.abandoned_join_segment = join_segment.filter(|_| !is_in_place);
-            Ok(())
-        };
+        let mut move_enclave =
+            |layout: &mut Layout, slots: &[SlotId], status: &ClusterStatus| -> Result<()> {
+                let host = queue.take_target(slots);
+                let address = self.reserve_enclave(status, slots, host)?;
+                for &id in slots {
+                    let (running, join_segment) =
+                        (status.get_member(id), status.arrays[id.array].find_join_segment(id.slot));
+                    // Beside a blank enclave on the standby, the listed member runs elsewhere. One of segment 0 always does.
+                    let is_in_place = self.find_standby_host(layout, status, id).as_deref() == Some(host)
+                        && running.address.port() == address.port()
+                        && !running.report.is_blank
+                        && join_segment > Some(0);
+                    let member = layout.get_member_mut(id);
+                    (member.host, member.address) = (host.to_owned(), address);
+                    member.abandoned_join_segment = join_segment.filter(|_| !is_in_place);
+                }
+                Ok(())
+            };
         if options.is_dead {
             let mut next_layout = Layout::clone(&layout);
-            for &id in &slots {
-                move_slot(&mut next_layout, id, &status)?;
+            for target in &targets {
+                move_enclave(&mut next_layout, &target.slots, &status)?;
             }
             for &id in &slots {
                 let margin = get_attainable_margin(&next_layout, &status, id, options.margin);
@@ -144,7 +158,7 @@ impl Cluster {
                 timeout: options.timeout,
                 is_awaited,
             };
-            self.replace_members(layout.generation, replacement, progress, move_slot)?;
+            self.replace_members(layout.generation, replacement, progress, move_enclave)?;
         }
         match is_reachable(&status, &source) {
             true => self.wait_for_empty_host(&source, options.timeout)?,
@@ -156,6 +170,19 @@ impl Cluster {
             self.wait_for_empty_host(&source, options.timeout)?;
         }
         Ok(slots.len())
+    }
+
+    /// Returns the address at which `host_name` will run `slots`: that of a standby if one of them runs there.
+    pub(super) fn reserve_enclave(
+        &self,
+        status: &ClusterStatus,
+        slots: &[SlotId],
+        host_name: &str,
+    ) -> Result<SocketAddr> {
+        let slot = *slots.iter().find(|&&id| status.get_member(id).host == host_name).unwrap_or(&slots[0]);
+        self.hosts
+            .create_client(self.deployment().get_host(host_name)?)
+            .send_request(Request::ReserveSlot { slot })
     }
 
     /// Returns the host on whose standby the slot runs, even if `layout` has dropped that standby.
@@ -195,7 +222,7 @@ impl Cluster {
             let is_occupant = self.find_standby_host(layout, status, id).as_deref() == Some(source);
             member.host == source || (!can_return && is_occupant)
         };
-        Ok(layout.iter_members().filter(is_moved).map(|(id, _)| id).collect())
+        Ok(layout.expand_to_enclaves(layout.iter_members().filter(is_moved).map(|(id, _)| id)))
     }
 
     /// After a reboot of `source`, its dead members' sessions would make their slots look occupied.
@@ -220,27 +247,29 @@ impl Cluster {
         &self,
         layout: &Layout,
         status: &ClusterStatus,
-        targets: &BTreeMap<SlotId, String>,
+        targets: &[Target],
         margin: Option<u8>,
     ) -> Result<()> {
         let (mut layout, mut planned) = (layout.clone(), status.clone());
-        let mut members: Vec<_> =
-            status.iter_members().filter(|member| targets.contains_key(&member.get_id())).collect();
-        members.sort_by_key(|member| !is_down(status, member));
+        let mut enclaves = Vec::from_iter(targets.iter().map(|target| &target.slots));
+        enclaves.sort_by_key(|slots| !slots.iter().all(|&id| is_down(status, status.get_member(id))));
         let mut queue = TargetQueue::new(targets, status);
-        for member in members {
-            let id = member.get_id();
-            match is_down(status, member) {
-                true => self.plan_join_margin(&layout, &planned, member, margin).with_context(|| {
-                    format!("cannot move {id}, which does not answer but may hold its shards")
-                }),
-                false => self
-                    .plan_margin(&layout, &planned, id.array, &[id.slot], margin)
-                    .with_context(|| format!("cannot move {id}")),
-            }?;
-            layout.get_member_mut(id).host = queue.take_target(id).to_owned();
-            let slot_hosts = &mut planned.arrays[id.array].slot_hosts;
-            *slot_hosts = std::mem::take(slot_hosts).filter_entries(|slot, _, _| slot != id.slot);
+        for slots in enclaves {
+            let host = queue.take_target(slots);
+            for &id in slots {
+                let member = status.get_member(id);
+                match is_down(status, member) {
+                    true => self.plan_join_margin(&layout, &planned, member, margin).with_context(|| {
+                        format!("cannot move {id}, which does not answer but may hold its shards")
+                    }),
+                    false => self
+                        .plan_margin(&layout, &planned, id.array, &[id.slot], margin)
+                        .with_context(|| format!("cannot move {id}")),
+                }?;
+                layout.get_member_mut(id).host = host.to_owned();
+                let slot_hosts = &mut planned.arrays[id.array].slot_hosts;
+                *slot_hosts = std::mem::take(slot_hosts).filter_entries(|slot, _, _| slot != id.slot);
+            }
         }
         Ok(())
     }
@@ -336,7 +365,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Returns the new host of every slot of `source`, or refuses before anything has changed.
+    /// Like [`Self::place_enclaves`], by slot.
     pub(super) fn place_slots(
         &self,
         layout: &Layout,
@@ -344,7 +373,23 @@ impl Cluster {
         source: &str,
         slots: &[SlotId],
         target_names: &[String],
-    ) -> Result<BTreeMap<SlotId, String>> {
+    ) -> Result<std::collections::BTreeMap<SlotId, String>> {
+        let targets = self.place_enclaves(layout, status, source, slots, target_names)?;
+        Ok(targets
+            .iter()
+            .flat_map(|target| target.slots.iter().map(|&id| (id, target.host.clone())))
+            .collect())
+    }
+
+    /// Returns the new host of every enclave of `source`, or refuses before anything has changed.
+    pub(super) fn place_enclaves(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        source: &str,
+        slots: &[SlotId],
+        target_names: &[String],
+    ) -> Result<Vec<Target>> {
         let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
         for name in target_names {
             let name = &self.deployment().get_host(name)?.name;
@@ -371,45 +416,64 @@ impl Cluster {
         );
         let mut planner = Planner { candidates, domain_limit: 0 };
 
-        let mut targets = BTreeMap::new();
-        for (array, array_layout) in layout.arrays.iter().enumerate() {
-            planner.domain_limit = self.hosts.get_domain_limit(array_layout.genesis.geometry);
-            let mut slot_hosts =
-                status.arrays[array].slot_hosts.clone().filter_entries(|_, host, _| host != source);
-            for &id in slots.iter().filter(|id| id.array == array) {
-                let has_domain_room = |host: &str| {
-                    let others = slot_hosts.clone().filter_entries(|slot, _, _| slot != id.slot);
-                    // A listed standby has reserved room, unless `hosts.toml` has changed a domain since.
-                    let siblings = match self.get_current_host(layout, id) == host {
-                        true => status.charge_domains(
-                            &others.filter_entries(|_, _, presence| presence != Presence::Unknown),
-                        ),
-                        false => list_siblings(status, array, others),
-                    };
-                    let domain = status.locate_host(host).domain;
-                    siblings.iter().filter(|sibling| sibling.domain == domain).count() < planner.domain_limit
+        let remove_source =
+            |array: &ArrayStatus| array.slot_hosts.clone().filter_entries(|_, host, _| host != source);
+        let (mut slot_hosts, mut targets) =
+            (Vec::from_iter(status.arrays.iter().map(remove_source)), Vec::new());
+        for slots in layout.group_by_enclave(slots.iter().copied()) {
+            let (slot, arrays) =
+                (slots[0].slot, layout.select_strictest_arrays(slots.iter().map(|id| id.array)));
+            planner.domain_limit = self.hosts.get_domain_limit(layout.arrays[arrays[0]].genesis.geometry);
+            let has_domain_capacity = |array: usize, host: &str| {
+                let others = slot_hosts[array].clone().filter_entries(|other, _, _| other != slot);
+                // A listed standby has reserved room, unless `hosts.toml` has changed a domain since.
+                let siblings = match self.get_current_host(layout, SlotId { array, slot }) == host {
+                    true => status.charge_domains(
+                        &others.filter_entries(|_, _, presence| presence != Presence::Unknown),
+                    ),
+                    false => list_siblings(status, array, others),
                 };
-                // A slot that runs on a standby stays there if it may.
-                if let Some(current_host) = self.find_standby_host(layout, status, id)
-                    && planner.candidates.iter().any(|host| host.name == current_host)
-                    && has_domain_room(&current_host)
-                {
-                    targets.insert(id, current_host);
-                    continue;
-                }
-                // The slot's own standby stays reserved in its domain.
-                let others = slot_hosts
-                    .clone()
-                    .filter_entries(|slot, _, presence| slot != id.slot || presence == Presence::Standby);
-                let location = planner
-                    .place_enclave(&list_siblings(status, array, others), member_bytes[array])
-                    .with_context(|| format!("cannot move {id}"))?;
-                slot_hosts.add_host(id.slot, &location.host, Presence::Member);
-                targets.insert(id, location.host);
+                let domain = status.locate_host(host).domain;
+                siblings.iter().filter(|sibling| sibling.domain == domain).count() < planner.domain_limit
+            };
+            let (blocked_hosts, standby_hosts): (Vec<_>, Vec<_>) = (slots.iter())
+                .filter_map(|&id| Some((id, self.find_standby_host(layout, status, id)?)))
+                .partition(|&(id, _)| has_other_occupant(status, &slots, status.get_member(id).address));
+            let is_blocked = |name: &str| blocked_hosts.iter().any(|(_, host)| host == name);
+            // An enclave that runs on a standby stays there if it may.
+            if let Some((_, host)) = standby_hosts.into_iter().find(|(_, host)| {
+                planner.candidates.iter().any(|candidate| candidate.name == *host)
+                    && !is_blocked(host)
+                    && arrays.iter().all(|&array| has_domain_capacity(array, host))
+            }) {
+                targets.push(Target { slots, host });
+                continue;
             }
+            let siblings = merge_siblings(arrays.iter().map(|&array| {
+                // The slot's own standby stays reserved in its domain.
+                let is_kept = |other, _: &str, presence| other != slot || presence == Presence::Standby;
+                list_siblings(status, array, slot_hosts[array].clone().filter_entries(is_kept))
+            }));
+            let excluded = Vec::from_iter(planner.candidates.extract_if(.., |host| is_blocked(&host.name)));
+            let host = planner
+                .place_enclave(&siblings, sum_member_bytes(&member_bytes, &slots))
+                .with_context(|| format!("cannot move {}", slots[0]))?
+                .host;
+            planner.candidates.extend(excluded);
+            slots.iter().for_each(|id| slot_hosts[id.array].add_host(slot, &host, Presence::Member));
+            targets.push(Target { slots, host });
         }
         Ok(targets)
     }
+}
+
+/// Returns whether another slot of an array of `slots` occupies the standby at `address`. An enclave takes only one
+/// member of an array.
+fn has_other_occupant(status: &ClusterStatus, slots: &[SlotId], address: SocketAddr) -> bool {
+    slots.iter().any(|id| {
+        let mut standbys = status.arrays[id.array].standbys.iter();
+        standbys.any(|standby| standby.address == address && standby.slot.is_some_and(|slot| slot != id.slot))
+    })
 }
 
 fn may_vote_on_host(status: &ClusterStatus, id: SlotId, host_name: &str) -> bool {

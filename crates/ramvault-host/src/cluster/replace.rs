@@ -82,19 +82,28 @@ fn iter_replaceable<'a>(layout: &Layout, array: &'a ArrayStatus) -> impl Iterato
     array.members.iter().filter(move |member| unsettled.iter().all(|&slot| slot == member.slot))
 }
 
-fn select_slots(
+/// Returns the pending slots of the enclaves that can be replaced now. An enclave waits until all of them can.
+fn select_enclaves(
     layout: &Layout,
     status: &ClusterStatus,
     pending: &BTreeSet<SlotId>,
     has_margin: impl Fn(&SlotStatus) -> bool,
-) -> Vec<SlotId> {
-    let is_pending = |member: &&SlotStatus| pending.contains(&member.get_id());
-    let down = status
-        .iter_members()
-        .filter(is_pending)
-        .filter(|member| is_down(status, member) && has_margin(member));
-    let next = status.arrays.iter().filter_map(|array| iter_replaceable(layout, array).find(is_pending));
-    BTreeSet::from_iter(down.chain(next).map(SlotStatus::get_id)).into_iter().collect()
+) -> Vec<Vec<SlotId>> {
+    let replaceable = status.arrays.iter().flat_map(|array| iter_replaceable(layout, array));
+    let mut replaceable = BTreeSet::from_iter(replaceable.map(SlotStatus::get_id));
+    let mut enclaves = layout.group_by_enclave(pending.iter().copied());
+    enclaves.retain(|slots| {
+        let can_replace = |id: &SlotId| {
+            let member = status.get_member(*id);
+            replaceable.contains(id) || (is_down(status, member) && has_margin(member))
+        };
+        let is_selected = slots.iter().all(can_replace);
+        if is_selected {
+            replaceable.retain(|other| slots.iter().all(|id| id.array != other.array));
+        }
+        is_selected
+    });
+    enclaves
 }
 
 /// Returns at most one outdated voter per array that joined after its slot got `release`. The layout neither names
@@ -124,7 +133,7 @@ pub(super) fn check_min_release(status: &ClusterStatus, release: Release) -> Res
 
 /// Gives `release` to one slot per array among the hosts on which no voter runs it, because it may not start there.
 fn limit_untested_release(
-    selected: &mut Vec<SlotId>,
+    selected: &mut Vec<Vec<SlotId>>,
     layout: &Layout,
     status: &ClusterStatus,
     release: Release,
@@ -132,26 +141,26 @@ fn limit_untested_release(
     let voters = status.iter_members().filter(|member| member.is_voter() && member.has_answered());
     let tested_hosts: BTreeSet<_> =
         voters.filter(|member| member.release == release).map(|member| &member.host).collect();
-    let get_member = |id: SlotId| &status.arrays[id.array].members[usize::from(id.slot)];
-    let is_tested = |id| tested_hosts.contains(&get_member(id).host);
+    let is_tested = |id| tested_hosts.contains(&status.get_member(id).host);
     // Its current build does not start either, and a revert must be able to repair it.
-    let needs_repair = |id| !tested_hosts.is_empty() && get_member(id).crash_loop_cause.is_some();
+    let needs_repair = |id| !tested_hosts.is_empty() && status.get_member(id).crash_loop_cause.is_some();
     let upgraded =
         layout.iter_members().filter(|&(id, member)| member.certificate.release == release && !is_tested(id));
     let mut trial_slots: BTreeMap<_, _> = upgraded.map(|(id, _)| (id.array, id)).collect();
-    selected
-        .retain(|&id| is_tested(id) || needs_repair(id) || *trial_slots.entry(id.array).or_insert(id) == id);
+    let mut is_permitted =
+        |id: SlotId| is_tested(id) || needs_repair(id) || *trial_slots.entry(id.array).or_insert(id) == id;
+    selected.retain(|slots| slots.iter().filter(|&&id| is_permitted(id)).count() > 0);
 }
 
 impl Cluster {
-    /// Applies `change` to each slot, one voter per array at a time, and returns when the successors vote.
-    /// Arrays advance independently. `base_generation` is the generation that the caller has planned for.
+    /// Applies `change` to the slots of each enclave, one voter per array at a time, and returns when the successors
+    /// vote. Groups advance independently. `base_generation` is the generation that the caller has planned for.
     pub(super) fn replace_members(
         &self,
         base_generation: u64,
         replacement: Replacement,
         progress: Progress,
-        mut change: impl FnMut(&mut Layout, SlotId, &ClusterStatus) -> Result<()>,
+        mut change: impl FnMut(&mut Layout, &[SlotId], &ClusterStatus) -> Result<()>,
     ) -> Result<()> {
         let Replacement { slots, margin, release, timeout, is_awaited } = replacement;
         let mut pending: BTreeSet<_> = slots.iter().copied().collect();
@@ -161,34 +170,38 @@ impl Cluster {
             let (status, base) = (self.get_status(), self.get_layout());
             ensure!(base.generation == generation, CONFLICT_MESSAGE);
             release.map_or(Ok(()), |release| check_min_release(&status, release))?;
-            let get_member = |id: SlotId| &status.arrays[id.array].members[usize::from(id.slot)];
             progress("replacing members", (slots.len() - pending.len()) as u64, slots.len() as u64);
-            let mut selected = select_slots(&base, &status, &pending, |member| {
+            let mut selected = select_enclaves(&base, &status, &pending, |member| {
                 self.plan_join_margin(&base, &status, member, margin).is_ok()
             });
             if let Some(release) = release {
                 let mut unnamed = select_unnamed_voters(&base, &status, release);
-                unnamed.retain(|&id| selected.iter().all(|other| other.array != id.array));
+                unnamed.retain(|&id| selected.iter().flatten().all(|other| other.array != id.array));
                 limit_untested_release(&mut selected, &base, &status, release);
-                selected.extend(unnamed);
+                selected.extend(base.group_by_enclave(unnamed));
             }
             if !selected.is_empty() {
                 let mut layout = Layout::clone(&base);
-                for id in selected {
-                    let member = get_member(id);
-                    let join_margin = self.plan_join_margin(&base, &status, member, margin);
-                    if join_margin.is_err() {
-                        // A slot may have healed into another domain since the command began.
-                        self.plan_margin(&layout, &status, id.array, &[id.slot], margin)?;
+                for slots in selected {
+                    for &id in &slots {
+                        let join_margin =
+                            self.plan_join_margin(&base, &status, status.get_member(id), margin);
+                        if join_margin.is_err() {
+                            // A slot may have healed into another domain since the command began.
+                            self.plan_margin(&layout, &status, id.array, &[id.slot], margin)?;
+                        }
+                        let leave_margin = Some(get_attainable_margin(&layout, &status, id, margin));
+                        let planned = layout.get_member_mut(id);
+                        (planned.leave_margin, planned.join_margin) =
+                            (leave_margin, join_margin.ok().or(leave_margin));
                     }
-                    layout.get_member_mut(id).leave_margin =
-                        Some(get_attainable_margin(&layout, &status, id, margin));
-                    change(&mut layout, id, &status)?;
-                    let planned = layout.get_member_mut(id);
-                    planned.join_margin = join_margin.ok().or(planned.leave_margin);
-                    planned.prefill =
-                        choose_prefill(&status, member, planned.host != base.get_member(id).host);
-                    pending.remove(&id);
+                    change(&mut layout, &slots, &status)?;
+                    for id in slots {
+                        let planned = layout.get_member_mut(id);
+                        let is_moved = planned.address != base.get_member(id).address;
+                        planned.prefill = choose_prefill(&status, status.get_member(id), is_moved);
+                        pending.remove(&id);
+                    }
                 }
                 self.commit_layout(&base, layout, &status)?;
                 (generation, last_change) = (self.get_layout().generation, Instant::now());

@@ -30,13 +30,12 @@ impl HostSet {
 
 impl Cluster {
     /// Commits a generation in which the hosts with members or standbys, and no others, have spare addresses,
-    /// unless the layout is literal or needs no change. A host that `status` did not reach gets its address later.
-    pub(super) fn update_spare_addresses(&self, status: &ClusterStatus) -> Result<()> {
+    /// unless the layout needs no change. A host that `status` did not reach gets its address later.
+    pub(super) fn assign_spare_addresses(&self, status: &ClusterStatus) -> Result<()> {
         let base = self.get_layout();
         let used_hosts = BTreeSet::from_iter(base.arrays.iter().flat_map(|array| array.iter_hosts()));
         let lacks_address = |host: &HostConfig| {
-            base.is_shared()
-                && used_hosts.contains(host.name.as_str())
+            used_hosts.contains(host.name.as_str())
                 && !base.spare_addresses.contains_key(&host.name)
                 && is_reachable(status, &host.name)
         };
@@ -44,5 +43,10 @@ impl Cluster {
         layout.spare_addresses.retain(|host, _| used_hosts.contains(host.as_str()));
         layout.spare_addresses.extend(self.hosts.reserve_spare_addresses(lacks_address)?);
         if layout.has_same_plan(&base) { Ok(()) } else { self.commit_layout(&base, layout, status) }
+    }
+
+    /// Like [`Self::assign_spare_addresses`], but a literal layout stays literal.
+    pub(super) fn update_spare_addresses(&self, status: &ClusterStatus) -> Result<()> {
+        if self.get_layout().is_shared() { self.assign_spare_addresses(status) } else { Ok(()) }
     }
 }

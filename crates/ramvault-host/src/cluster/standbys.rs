@@ -1,19 +1,22 @@
-//! Names each array's standbys. They get only the room that members leave, and yield it to a `move`.
+//! Names each placement group's standbys. They get only the room that members leave, and yield it to a `move`.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use ramvault::Geometry;
 use ramvault_protocol::MemoryPlan;
 
 use super::capacity::{compute_member_bytes, describe_target, has_foreign_slot};
 use super::commit::CONFLICT_MESSAGE;
 use super::{Cluster, is_drained, is_reachable};
 use crate::control::{ChangeRequest, Request};
-use crate::placement::{Candidate, Planner};
+use crate::placement::{Candidate, Planner, merge_siblings};
 use crate::status::Presence;
-use crate::{ArrayStatus, ClusterStatus, HostConfig, Layout, StandbyLayout, StandbyPolicy, StandbyStatus};
+use crate::{
+    ArrayStatus, ClusterStatus, HostConfig, Layout, SlotHosts, StandbyLayout, StandbyPolicy, StandbyStatus,
+};
 
 /// The settings that [`Cluster::assign_standbys`] changes. `None` keeps the layout's value.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,6 +31,56 @@ impl StandbyOptions {
             count: self.count.unwrap_or(policy.count),
             grace_seconds: self.grace_seconds.unwrap_or(policy.grace_seconds),
         }
+    }
+}
+
+/// The arrays of a placement group. They keep or drop a standby together, so any one's occupant counts for all.
+struct Group<'a> {
+    arrays: Vec<usize>,
+    /// See [`Layout::select_strictest_arrays`].
+    strictest_arrays: Vec<usize>,
+    enclave_bytes: u64,
+    status: &'a ClusterStatus,
+}
+
+impl<'a> Group<'a> {
+    fn list_all(layout: &Layout, status: &'a ClusterStatus) -> Vec<Self> {
+        let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
+        let create_group = |arrays: Vec<usize>| Self {
+            strictest_arrays: layout.select_strictest_arrays(arrays.iter().copied()),
+            enclave_bytes: arrays.iter().map(|&array| member_bytes[array]).sum(),
+            arrays,
+            status,
+        };
+        layout.list_groups().into_iter().map(create_group).collect()
+    }
+
+    fn get_standbys<'b>(&self, layout: &'b Layout) -> &'b Vec<StandbyLayout> {
+        &layout.arrays[self.arrays[0]].standbys
+    }
+
+    fn get_geometry(&self, layout: &Layout) -> Geometry {
+        layout.arrays[self.strictest_arrays[0]].genesis.geometry
+    }
+
+    fn iter_statuses(&self) -> impl Iterator<Item = &ArrayStatus> {
+        self.arrays.iter().map(|&array| &self.status.arrays[array])
+    }
+
+    fn find_occupant(&self, standby: &StandbyLayout) -> Option<u8> {
+        self.iter_statuses().find_map(|array| array.find_occupant(standby))
+    }
+
+    fn may_have_unseen_occupant(&self, standby: &StandbyLayout) -> bool {
+        self.iter_statuses().any(|array| may_have_unseen_occupant(self.status, array, &standby.host))
+    }
+
+    fn count_free_standbys(&self, layout: &Layout) -> usize {
+        let is_free = |kept: &&StandbyLayout| {
+            let is_match = |standby: &StandbyStatus| standby.address == kept.address && standby.is_free;
+            self.iter_statuses().all(|array| array.standbys.iter().any(is_match))
+        };
+        self.get_standbys(layout).iter().filter(is_free).count()
     }
 }
 
@@ -90,25 +143,27 @@ impl Cluster {
             .context("the members are in place, but not their standbys; run `ramvault assign-standbys`")
     }
 
-    /// Returns `base` with the standbys that must stay, and the array and host of each further one.
+    /// Returns `base` with the standbys that must stay, and the arrays and host of each further one.
     fn plan_standbys(
         &self,
         base: &Layout,
         status: &ClusterStatus,
         standby_policy: StandbyPolicy,
         retired_host: Option<&str>,
-    ) -> (Layout, Vec<(usize, String)>) {
+    ) -> (Layout, Vec<(Vec<usize>, String)>) {
         let mut layout = Layout { standby_policy, ..base.clone() };
-        for (array, array_status) in layout.arrays.iter_mut().zip(&status.arrays) {
-            let has_missing_member = has_missing_member(array_status);
-            array.standbys.retain(|standby| {
+        for group in Group::list_all(base, status) {
+            let has_missing_member = group.iter_statuses().any(has_missing_member);
+            let mut standbys = group.get_standbys(base).clone();
+            standbys.retain(|standby| {
                 // A slot that is down may occupy it unseen, or before this layout takes effect.
                 let may_be_needed = has_missing_member || is_drained(status, &standby.host);
-                let is_used = array_status.find_occupant(standby).is_some()
-                    || (may_be_needed && standby_policy.count > 0);
-                may_have_unseen_occupant(status, array_status, &standby.host)
+                let is_used =
+                    group.find_occupant(standby).is_some() || (may_be_needed && standby_policy.count > 0);
+                group.may_have_unseen_occupant(standby)
                     || (is_used && Some(standby.host.as_str()) != retired_host)
             });
+            layout.set_standbys(&group.arrays, standbys);
         }
         self.remove_excess_standbys(base, &mut layout, status);
         let is_eligible = |host: &&HostConfig| {
@@ -117,9 +172,10 @@ impl Cluster {
                 && Some(host.name.as_str()) != retired_host
         };
         let member_bytes = compute_member_bytes(&layout, MemoryPlan::get_total_bytes);
-        let create_candidate = |host| describe_standby_host(host, &member_bytes, &layout, status);
+        let groups = Group::list_all(&layout, status);
+        let create_candidate = |host| describe_standby_host(host, &member_bytes, &groups, &layout, status);
         let candidates = self.deployment().hosts.iter().filter(is_eligible).map(create_candidate).collect();
-        let new_hosts = place_standbys(&layout, status, candidates, &member_bytes);
+        let new_hosts = place_standbys(&layout, &groups, candidates);
         (layout, new_hosts)
     }
 
@@ -128,16 +184,18 @@ impl Cluster {
         &self,
         base: &Arc<Layout>,
         mut layout: Layout,
-        new_hosts: Vec<(usize, String)>,
+        new_hosts: Vec<(Vec<usize>, String)>,
         status: &ClusterStatus,
     ) -> Result<()> {
-        // An array's standby keeps its address. Other free ones are reused, so that a full port range is no obstacle.
+        // A group's standby keeps its address. Other free ones are reused, so that a full port range is no obstacle.
         let is_dropped =
             |(array, standby): &(usize, &StandbyLayout)| !layout.arrays[*array].standbys.contains(standby);
         let mut dropped: Vec<_> = base.iter_standbys().filter(is_dropped).collect();
         dropped.retain(|(_, standby)| {
             status.hosts.iter().all(|host| !host.blocked_standbys.contains(&standby.address))
         });
+        let mut addresses = BTreeSet::new();
+        dropped.retain(|(_, standby)| addresses.insert(standby.address));
         let mut take_address = |array: Option<usize>, host: &str| {
             let is_match = |(other, standby): &(usize, &StandbyLayout)| {
                 standby.host == host && array.is_none_or(|array| array == *other)
@@ -145,7 +203,7 @@ impl Cluster {
             dropped.iter().position(is_match).map(|index| dropped.remove(index).1.address)
         };
         let mut addresses: Vec<_> =
-            new_hosts.iter().map(|(array, host)| take_address(Some(*array), host)).collect();
+            new_hosts.iter().map(|(arrays, host)| take_address(Some(arrays[0]), host)).collect();
         let mut missing_counts = BTreeMap::<String, usize>::new();
         for (address, (_, host)) in addresses.iter_mut().zip(&new_hosts) {
             *address = address.or_else(|| take_address(None, host));
@@ -153,9 +211,10 @@ impl Cluster {
         }
         missing_counts.retain(|_, count| *count > 0);
         let mut reserved = self.reserve_standby_addresses(&layout, status, missing_counts)?;
-        for (address, (array, host)) in addresses.into_iter().zip(new_hosts) {
+        for (address, (arrays, host)) in addresses.into_iter().zip(new_hosts) {
             let address = address.or_else(|| reserved.get_mut(&host)?.pop());
-            layout.arrays[array].standbys.extend(address.map(|address| StandbyLayout { host, address }));
+            let standby = address.map(|address| StandbyLayout { host, address });
+            arrays.iter().for_each(|&array| layout.arrays[array].standbys.extend(standby.clone()));
         }
         if layout.has_same_plan(base) { Ok(()) } else { self.commit_layout(base, layout, status) }
     }
@@ -196,9 +255,10 @@ impl Cluster {
         let get_domain = |standby: &StandbyLayout| status.locate_host(&standby.host).domain;
         let released = Vec::from_iter(base.iter_standbys().filter(|&(index, standby)| {
             let array = &layout.arrays[index];
-            let is_kept_by_occupant = (status.arrays[index].find_occupant(standby))
-                .and_then(|slot| array.members.get(usize::from(slot)))
-                .is_some_and(|member| member.address == standby.address);
+            let is_kept_by_occupant = layout
+                .list_enclave_slots(standby.address)
+                .iter()
+                .any(|id| status.arrays[id.array].find_occupant(standby) == Some(id.slot));
             let has_replacement = added.iter().any(|&(other, new)| {
                 new.host == standby.host || (other == index && get_domain(new) == get_domain(standby))
             });
@@ -226,10 +286,12 @@ impl Cluster {
         }
         layout.generation = next_base.generation;
         // A new generation ends a host's reservations.
-        for slot in moved_ids {
-            let member = layout.get_member_mut(slot);
-            let target = self.hosts.create_client(self.deployment().get_host(&member.host)?);
-            member.address = target.send_request(Request::ReserveSlot { slot })?;
+        for slots in layout.group_by_enclave(moved_ids) {
+            let member = layout.get_member(slots[0]);
+            if base.list_enclave_slots(member.address).is_empty() {
+                let address = self.reserve_enclave(&next_status, &slots, &member.host)?;
+                slots.iter().for_each(|&id| layout.get_member_mut(id).address = address);
+            }
         }
         self.renew_standby_addresses(base, layout, &next_status)?;
         Ok(Some((next_base, next_status)))
@@ -243,29 +305,30 @@ impl Cluster {
         status: &ClusterStatus,
     ) -> Result<()> {
         let mut counts = BTreeMap::new();
-        for (_, standby) in list_added_standbys(base, layout) {
-            if is_reachable(status, &standby.host) {
+        let groups = Group::list_all(layout, status);
+        for group in &groups {
+            let is_added = |standby: &&StandbyLayout| !group.get_standbys(base).contains(standby);
+            let added = group.get_standbys(layout).iter().filter(is_added);
+            for standby in added.filter(|standby| is_reachable(status, &standby.host)) {
                 *counts.entry(standby.host.clone()).or_default() += 1;
             }
         }
         let mut reserved = self.reserve_standby_addresses(layout, status, counts)?;
-        for (array, base_array) in layout.arrays.iter_mut().zip(&base.arrays) {
-            let renew_address = |standby: StandbyLayout| match base_array.standbys.contains(&standby) {
+        for group in groups {
+            let renew_address = |standby: StandbyLayout| match group.get_standbys(base).contains(&standby) {
                 true => Some(standby),
                 false => Some(StandbyLayout { address: reserved.get_mut(&standby.host)?.pop()?, ..standby }),
             };
-            array.standbys = array.standbys.drain(..).filter_map(renew_address).collect();
+            let standbys = group.get_standbys(layout).iter().cloned().filter_map(renew_address).collect();
+            layout.set_standbys(&group.arrays, standbys);
         }
         Ok(())
     }
 
-    /// Removes the standbys whose domain, memory or port the members of `layout` need. Placement leaves room for
+    /// Removes the standbys whose domain, memory, port or enclave the members of `layout` need. Placement leaves room for
     /// occupied ones, so one goes only if its occupant moves within the domain, or if `hosts.toml` has overfilled that.
     pub(super) fn remove_excess_standbys(&self, base: &Layout, layout: &mut Layout, status: &ClusterStatus) {
         let member_addresses: BTreeSet<_> = layout.iter_members().map(|(_, member)| member.address).collect();
-        let is_free = |array: &ArrayStatus, standby: &StandbyLayout| {
-            array.find_occupant(standby).is_none() && !may_have_unseen_occupant(status, array, &standby.host)
-        };
         for array in &mut layout.arrays {
             array.standbys.retain(|standby| !member_addresses.contains(&standby.address));
         }
@@ -281,55 +344,59 @@ impl Cluster {
         let mut candidates: BTreeMap<_, _> =
             hosts.map(|host| (&host.name, describe_target(host, &member_bytes, layout, status))).collect();
         let get_domain = |host: &str| self.deployment().get_host(host).ok().map(|host| &host.domain);
-        for (index, (array, array_status)) in layout.arrays.iter_mut().zip(&status.arrays).enumerate().rev() {
-            let domain_limit = self.hosts.get_domain_limit(array.genesis.geometry);
-            let slot_hosts = array_status.slot_hosts.with_layout(array);
-            let is_new = |standby: &StandbyLayout| !base.arrays[index].standbys.contains(standby);
+        for group in Group::list_all(layout, status).into_iter().rev() {
+            let domain_limit = self.hosts.get_domain_limit(group.get_geometry(layout));
+            let locate_slots =
+                |&array: &usize| status.arrays[array].slot_hosts.with_layout(&layout.arrays[array]);
+            let slot_hosts = Vec::from_iter(group.strictest_arrays.iter().map(locate_slots));
+            let is_new = |standby: &StandbyLayout| !group.get_standbys(base).contains(standby);
             // A slot that only may vote in a domain prevents a new standby there, but removes none.
             let list_domain_slots = |standby: &StandbyLayout| {
-                let charged = slot_hosts.clone().filter_entries(|_, _, presence| {
-                    presence == Presence::Member || (presence == Presence::Unknown && is_new(standby))
-                });
-                charged.list_slots(|host| get_domain(host) == get_domain(&standby.host))
+                let list_slots = |slot_hosts: &SlotHosts| {
+                    let charged = slot_hosts.clone().filter_entries(|_, _, presence| {
+                        presence == Presence::Member || (presence == Presence::Unknown && is_new(standby))
+                    });
+                    charged.list_slots(|host| get_domain(host) == get_domain(&standby.host))
+                };
+                slot_hosts.iter().map(list_slots).max_by_key(Vec::len).unwrap_or_default()
             };
-            let must_stay = |standby: &StandbyLayout| {
-                !is_new(standby) && may_have_unseen_occupant(status, array_status, &standby.host)
+            let must_stay =
+                |standby: &StandbyLayout| !is_new(standby) && group.may_have_unseen_occupant(standby);
+            let is_free = |standby: &StandbyLayout| {
+                group.find_occupant(standby).is_none() && !group.may_have_unseen_occupant(standby)
             };
             let has_charged_occupant = |standby: &StandbyLayout| {
-                array_status
-                    .find_occupant(standby)
-                    .is_some_and(|slot| list_domain_slots(standby).contains(&slot))
+                group.find_occupant(standby).is_some_and(|slot| list_domain_slots(standby).contains(&slot))
             };
-            let (mut by_priority, mut domains) = (array.standbys.clone(), Vec::new());
+            let mut standbys = group.get_standbys(layout).clone();
+            let (mut by_priority, mut domains) = (standbys.clone(), Vec::new());
             by_priority.sort_by_cached_key(|standby| {
-                (
-                    !must_stay(standby),
-                    is_new(standby),
-                    is_free(array_status, standby),
-                    has_charged_occupant(standby),
-                )
+                (!must_stay(standby), is_new(standby), is_free(standby), has_charged_occupant(standby))
             });
             by_priority.retain(|standby| {
                 if must_stay(standby) {
                     domains.extend(get_domain(&standby.host));
                     return true;
                 }
-                let has_room = |domain: &&String| {
+                let has_domain_capacity = |domain: &&String| {
                     list_domain_slots(standby).len() + domains.iter().filter(|other| *other == domain).count()
                         < domain_limit
                 };
-                let Some(domain) = get_domain(&standby.host).filter(has_room) else { return false };
-                let is_uncharged = array_status.find_occupant(standby).is_none();
+                let Some(domain) = get_domain(&standby.host).filter(has_domain_capacity) else {
+                    return false;
+                };
+                let is_uncharged = group.find_occupant(standby).is_none();
                 if let Some(candidate) = candidates.get_mut(&standby.host).filter(|_| is_uncharged) {
-                    if !candidate.has_capacity(member_bytes[index]) {
+                    if !candidate.has_capacity(group.enclave_bytes) {
                         return false;
                     }
-                    candidate.charge_enclave(member_bytes[index]);
+                    candidate.charge_enclave(group.enclave_bytes);
                 }
                 domains.push(domain);
                 true
             });
-            array.standbys.retain(|standby| by_priority.contains(standby));
+            standbys.retain(|standby| by_priority.contains(standby));
+            layout.set_standbys(&group.arrays, standbys);
         }
     }
 }
@@ -357,48 +424,48 @@ pub(super) fn may_have_unseen_occupant(status: &ClusterStatus, array: &ArrayStat
 fn describe_standby_host(
     host: &HostConfig,
     member_bytes: &[u64],
+    groups: &[Group],
     layout: &Layout,
     status: &ClusterStatus,
 ) -> Candidate {
     let mut candidate = describe_target(host, member_bytes, layout, status);
-    for (array, standby) in layout.iter_standbys().filter(|(_, standby)| standby.host == host.name) {
-        if status.arrays[array].find_occupant(standby).is_none() {
-            candidate.charge_enclave(member_bytes[array]);
+    for group in groups {
+        for standby in group.get_standbys(layout).iter().filter(|standby| standby.host == host.name) {
+            if group.find_occupant(standby).is_none() {
+                candidate.charge_enclave(group.enclave_bytes);
+            }
         }
     }
     candidate
 }
 
-/// Adds one standby per array and round, the cache array's first, so that no array gets a second before
+/// Adds one standby per group and round, the cache array's first, so that no group gets a second before
 /// another has one.
 fn place_standbys(
     layout: &Layout,
-    status: &ClusterStatus,
+    groups: &[Group],
     candidates: Vec<Candidate>,
-    member_bytes: &[u64],
-) -> Vec<(usize, String)> {
-    let arrays = layout.arrays.iter().zip(&status.arrays).map(|(array, array_status)| {
-        let members =
-            array_status.slot_hosts.clone().filter_entries(|_, _, presence| presence != Presence::Standby);
-        let standbys = array.standbys.iter().map(|standby| status.locate_host(&standby.host));
-        Vec::from_iter(status.charge_domains(&members).into_iter().chain(standbys))
-    });
-    let mut siblings: Vec<_> = arrays.collect();
-    let (mut planner, mut new_hosts) = (Planner { candidates, domain_limit: 0 }, Vec::new());
-    let count_free = |index: usize| {
-        let is_kept = |standby: &&StandbyStatus| {
-            layout.arrays[index].standbys.iter().any(|kept| kept.address == standby.address)
+) -> Vec<(Vec<usize>, String)> {
+    let list_siblings = |group: &Group| {
+        let status = group.status;
+        let locate_members = |&array: &usize| {
+            let slot_hosts = status.arrays[array].slot_hosts.clone();
+            status.charge_domains(&slot_hosts.filter_entries(|_, _, presence| presence != Presence::Standby))
         };
-        status.arrays[index].standbys.iter().filter(is_kept).filter(|standby| standby.is_free).count()
+        let mut siblings = merge_siblings(group.strictest_arrays.iter().map(locate_members));
+        siblings.extend(group.get_standbys(layout).iter().map(|standby| status.locate_host(&standby.host)));
+        siblings
     };
+    let mut siblings = Vec::from_iter(groups.iter().map(list_siblings));
+    let (mut planner, mut new_hosts) = (Planner { candidates, domain_limit: 0 }, Vec::new());
     for round in 0..usize::from(layout.standby_policy.count) {
-        for (index, array) in
-            layout.arrays.iter().enumerate().rev().filter(|&(index, _)| count_free(index) <= round)
-        {
-            planner.domain_limit = array.genesis.geometry.loss_tolerance();
-            if let Ok(location) = planner.place_enclave(&siblings[index], member_bytes[index]) {
-                new_hosts.push((index, location.host.clone()));
-                siblings[index].push(location);
+        for (group, siblings) in groups.iter().zip(&mut siblings).rev() {
+            planner.domain_limit = group.get_geometry(layout).loss_tolerance();
+            if group.count_free_standbys(layout) <= round
+                && let Ok(location) = planner.place_enclave(siblings, group.enclave_bytes)
+            {
+                new_hosts.push((group.arrays.clone(), location.host.clone()));
+                siblings.push(location);
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Rolling upgrade: replaces every member with a new build, then retires the older releases.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -8,7 +9,7 @@ use super::commit::CONFLICT_MESSAGE;
 use super::replace::{Replacement, check_min_release, is_empty};
 use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostClient, Request};
-use crate::{ArrayState, ArrayStatus, Build, ClusterStatus, Layout, MemberLayout, SlotId};
+use crate::{ArrayState, ArrayStatus, Build, ClusterStatus, Layout, MemberLayout, SlotId, SlotStatus};
 
 pub struct UpgradeOptions {
     /// Leaves older releases admissible, so that the upgrade can be reverted.
@@ -24,6 +25,7 @@ impl Cluster {
     pub fn upgrade(&self, build: &Build, options: &UpgradeOptions, progress: Progress) -> Result<usize> {
         let _lock = self.hosts.lock_directory()?;
         let status = self.settle_layout()?;
+        self.update_spare_addresses(&status)?;
         let (layout, certificate) = (self.get_layout(), build.certificate());
         let release = certificate.release;
         ensure!(
@@ -54,10 +56,12 @@ impl Cluster {
                 || find_outdated_occupancy(&status, id)
                     .is_some_and(|segment| member.abandoned_join_segment != Some(segment))
         });
-        // No member can join these, and a migration of the other arrays may need the new build.
-        let lost_arrays = Vec::from_iter(
-            (0..status.arrays.len()).filter(|&array| status.arrays[array].state == ArrayState::Lost),
-        );
+        // No member can join a lost array, and a migration of the other arrays may need the new build. Its enclaves
+        // never become empty, so their other arrays keep the old build too.
+        let lost_members =
+            status.iter_members().filter(|member| status.arrays[member.array].state == ArrayState::Lost);
+        let lost_slots = layout.expand_to_enclaves(lost_members.map(SlotStatus::get_id));
+        let lost_arrays = Vec::from_iter(BTreeSet::from_iter(lost_slots.iter().map(|id| id.array)));
         let slots: Vec<_> =
             outdated.map(|(id, _)| id).filter(|id| !lost_arrays.contains(&id.array)).collect();
         for member in status.iter_members().filter(|member| slots.contains(&member.get_id())) {
@@ -83,12 +87,14 @@ impl Cluster {
             layout.generation,
             replacement,
             progress,
-            |layout: &mut Layout, id, status| {
-                let member = layout.get_member_mut(id);
-                member.certificate = certificate.clone();
-                // The occupancy that an unfinished move has named stays named.
-                member.abandoned_join_segment =
-                    find_outdated_occupancy(status, id).or(member.abandoned_join_segment);
+            |layout: &mut Layout, slots, status| {
+                for &id in slots {
+                    let member = layout.get_member_mut(id);
+                    member.certificate = certificate.clone();
+                    // The occupancy that an unfinished move has named stays named.
+                    member.abandoned_join_segment =
+                        find_outdated_occupancy(status, id).or(member.abandoned_join_segment);
+                }
                 Ok(())
             },
         );
@@ -99,7 +105,7 @@ impl Cluster {
         result.and(self.restore_retired_slots())?;
         ensure!(
             lost_arrays.is_empty(),
-            "arrays {lost_arrays:?} are lost, so they were not upgraded and keep their min_release; all other arrays \
+            "arrays {lost_arrays:?} are lost or share enclaves with a lost one, so they were not upgraded and keep their min_release; all other arrays \
              run release {release}{}",
             if options.keep_min_release { "" } else { " and refuse older ones" }
         );
@@ -121,7 +127,7 @@ impl Cluster {
             peers.any(|peer| peer.report.min_release > member.certificate.release)
         };
         let mut layout = Layout::clone(&base);
-        for (id, _) in base.iter_members().filter(is_refused) {
+        for id in base.expand_to_enclaves(base.iter_members().filter(is_refused).map(|(id, _)| id)) {
             layout.get_member_mut(id).certificate = admitted.certificate.clone();
         }
         if layout.has_same_plan(&base) { Ok(()) } else { self.commit_layout(&base, layout, &status) }

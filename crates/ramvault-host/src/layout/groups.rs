@@ -1,16 +1,18 @@
 //! Enclaves and placement groups, which follow from the layout's addresses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
 
 use super::{ArrayLayout, Layout, SlotId};
+use crate::StandbyLayout;
 
 impl ArrayLayout {
-    /// Returns whether every slot that both arrays have is in the same enclave.
+    /// Returns whether both arrays have the same standbys, and the same enclave in every slot that both have.
     fn has_same_enclaves(&self, other: &Self) -> bool {
         self.members.iter().zip(&other.members).all(|(own, other)| own.address == other.address)
+            && self.standbys == other.standbys
     }
 }
 
@@ -20,7 +22,7 @@ impl Layout {
         !self.spare_addresses.is_empty()
     }
 
-    /// Returns the arrays of each placement group, in ascending order. A group has one list of standbys.
+    /// Returns the arrays of each placement group, in ascending order.
     pub fn list_groups(&self) -> Vec<Vec<usize>> {
         let mut groups: Vec<Vec<usize>> = Vec::new();
         for (index, array) in self.arrays.iter().enumerate() {
@@ -48,6 +50,26 @@ impl Layout {
             enclaves[index].push(id);
         }
         enclaves
+    }
+
+    /// Adds the other members of the enclaves of `slots`.
+    pub(crate) fn expand_to_enclaves(&self, slots: impl IntoIterator<Item = SlotId>) -> Vec<SlotId> {
+        let addresses = BTreeSet::from_iter(slots.into_iter().map(|id| self.get_member(id).address));
+        self.iter_members()
+            .filter(|(_, member)| addresses.contains(&member.address))
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    /// Returns those of `arrays` that survive the fewest losses. Their domain limit binds an enclave of all.
+    pub(crate) fn select_strictest_arrays(&self, arrays: impl Iterator<Item = usize> + Clone) -> Vec<usize> {
+        let get_tolerance = |&array: &usize| self.arrays[array].genesis.geometry.loss_tolerance();
+        let min_tolerance = arrays.clone().map(|array| get_tolerance(&array)).min();
+        arrays.filter(|array| Some(get_tolerance(array)) == min_tolerance).collect()
+    }
+
+    pub(crate) fn set_standbys(&mut self, arrays: &[usize], standbys: Vec<StandbyLayout>) {
+        arrays.iter().for_each(|&array| self.arrays[array].standbys = standbys.clone());
     }
 
     pub fn list_enclave_slots(&self, address: SocketAddr) -> Vec<SlotId> {

@@ -82,14 +82,14 @@ impl Grouping {
     /// Returns the arrays of each group. The cache array has the index `home_count`.
     fn divide_arrays(self, home_count: usize) -> Vec<Vec<usize>> {
         let mut groups = vec![Vec::new(); self.home_group_count + usize::from(self.has_cache_group)];
-        (0..home_count).for_each(|array| groups[array * self.home_group_count / home_count].push(array));
+        (0..home_count).for_each(|array| groups[array % self.home_group_count].push(array));
         groups.last_mut().expect("a volume has a home array").push(home_count);
         groups
     }
 }
 
 /// Returns the memory of each enclave of the group of `arrays`, by slot.
-fn compute_enclave_bytes(shapes: &[ArrayShape], arrays: &[usize]) -> Vec<u64> {
+pub(super) fn compute_enclave_bytes(shapes: &[ArrayShape], arrays: &[usize]) -> Vec<u64> {
     let mut enclave_bytes = Vec::new();
     for shape in arrays.iter().map(|&array| shapes[array]) {
         enclave_bytes.resize(enclave_bytes.len().max(shape.slot_count), 0);
@@ -158,13 +158,28 @@ fn has_standby_capacity(
 }
 
 /// Plans a volume whose last array in `shapes` is the cache array.
-///
-/// It prefers one home group per disjoint set of hosts, and a group for the cache array, while all keep their
-/// standbys. Otherwise it takes the fewest groups that fit.
 pub(crate) fn plan_volume(
     shapes: &[ArrayShape],
     candidates: &[Candidate],
     policy: GroupingPolicy,
+) -> Result<VolumePlan, PlacementError> {
+    search_groupings(
+        shapes,
+        candidates,
+        policy,
+        |_| true,
+        |planner, groups| place_groups(planner, shapes, groups),
+    )
+}
+
+/// Prefers one home group per disjoint set of hosts, and a group for the cache array, while all keep their
+/// standbys. Otherwise it takes the fewest groups that `is_permitted` accepts and `place_groups` can place.
+pub(super) fn search_groupings(
+    shapes: &[ArrayShape],
+    candidates: &[Candidate],
+    policy: GroupingPolicy,
+    is_permitted: impl Fn(&[Vec<usize>]) -> bool,
+    place_groups: impl Fn(&mut Planner, &[Vec<usize>]) -> Result<Vec<Vec<Location>>, PlacementError>,
 ) -> Result<VolumePlan, PlacementError> {
     let (home_count, slot_count) = (shapes.len() - 1, shapes[0].slot_count);
     let member_limit =
@@ -199,11 +214,14 @@ pub(crate) fn plan_volume(
         let is_too_large = |arrays: &Vec<usize>| {
             arrays.len() > 1 && compute_enclave_bytes(shapes, arrays)[0] > MAX_ENCLAVE_BYTES
         };
-        if groups.iter().any(is_too_large) || (needs_standbys && required_bytes > free_bytes) {
+        if groups.iter().any(is_too_large)
+            || !is_permitted(&groups)
+            || (needs_standbys && required_bytes > free_bytes)
+        {
             continue;
         }
         let mut planner = empty_planner.clone();
-        match place_groups(&mut planner, shapes, &groups) {
+        match place_groups(&mut planner, &groups) {
             Ok(placed)
                 if !needs_standbys || has_standby_capacity(planner, shapes, &groups, placed.clone()) =>
             {
@@ -224,5 +242,5 @@ pub(crate) fn plan_volume(
             _ => (),
         }
     }
-    Err(first_error.expect("the last grouping has one array per group, so it is never too large"))
+    Err(first_error.unwrap_or(PlacementError::AlreadyGrouped))
 }

@@ -127,6 +127,39 @@ fn fifty_hosts_form_three_disjoint_sets_in_both_layouts() {
     }
 }
 
+fn list_current_arrays(plan: &VolumePlan) -> Vec<CurrentArray> {
+    let create_array = |group: &groups::GroupPlan| CurrentArray { hosts: group.hosts.clone(), leader: None };
+    plan.groups.iter().map(create_array).collect()
+}
+
+#[test]
+fn a_conversion_keeps_the_first_arrays_hosts_and_the_groups_that_it_has_begun() {
+    let (shapes, hosts) = (create_shapes(8, 1), create_separate_hosts(26));
+    let mut arrays = list_current_arrays(&plan_volume(&shapes, &hosts, LITERAL).unwrap());
+    let plan = plan_conversion(&shapes, &hosts, SHARED, &arrays).unwrap();
+    assert_eq!(list_group_sizes(&plan), [4, 4, 1]);
+    assert!(plan.groups.iter().all(|group| group.hosts == arrays[group.arrays[0]].hosts));
+
+    arrays[1].leader = Some(0);
+    assert_eq!(list_group_sizes(&plan_conversion(&shapes, &hosts, SHARED, &arrays).unwrap()), [8, 1]);
+    let pairs = GroupingPolicy { members_per_enclave: NonZeroUsize::new(2), ..SHARED };
+    assert_eq!(plan_conversion(&shapes, &hosts, pairs, &arrays), Err(PlacementError::AlreadyGrouped));
+}
+
+#[test]
+fn a_conversion_is_refused_if_the_first_arrays_hosts_cannot_hold_its_group() {
+    let (shapes, hosts) = (create_shapes(9, 1), create_hosts((0..5).map(|domain| (domain, 28))));
+    let arrays = list_current_arrays(&plan_volume(&shapes, &hosts, LITERAL).unwrap());
+    let error = plan_conversion(&shapes, &hosts, SHARED, &arrays).unwrap_err();
+    assert!(matches!(error, PlacementError::OutOfMemory { enclave_bytes: 10, .. }), "{error}");
+}
+
+/// Returns the domain of each of 13 slots, with at most `domain_limit` in one.
+fn generate_slot_domains(domain_count: usize, domain_limit: usize) -> impl Strategy<Value = Vec<String>> {
+    let positions = (0..domain_count * domain_limit).map(|index| (index % domain_count).to_string());
+    Just(Vec::from_iter(positions)).prop_shuffle().prop_map(|domains| domains[..13].to_vec())
+}
+
 prop_compose! {
     fn generate_shapes()(
         home_count in 1..20usize,
@@ -153,8 +186,9 @@ proptest! {
     ) {
         let policy = GroupingPolicy { members_per_enclave: NonZeroUsize::new(members_per_enclave), ..SHARED };
         let Ok(plan) = plan_volume(&shapes, &create_hosts(hosts.clone()), policy) else { return Ok(()) };
-        let arrays = plan.groups.iter().flat_map(|group| group.arrays.clone());
-        prop_assert!(arrays.eq(0..shapes.len()), "each array is in one group");
+        let mut arrays = Vec::from_iter(plan.groups.iter().flat_map(|group| group.arrays.clone()));
+        arrays.sort_unstable();
+        prop_assert_eq!(arrays, Vec::from_iter(0..shapes.len()));
         let (mut used_bytes, mut domain_counts) = (vec![0; hosts.len()], vec![[0; 8]; shapes.len()]);
         for group in &plan.groups {
             prop_assert!(members_per_enclave == 0 || group.arrays.len() <= members_per_enclave);
@@ -173,6 +207,33 @@ proptest! {
         prop_assert!(members_per_enclave != 0 || plan.enclave_limit.is_some());
         let limit = plan.enclave_limit.unwrap_or(usize::MAX);
         prop_assert!(count_host_enclaves(&plan).values().all(|&count| count <= limit));
+    }
+
+    #[test]
+    fn conversion_steps_reach_the_target_and_overfill_no_domain(
+        (domain_count, domain_limit, mut current, target) in (5..16usize).prop_flat_map(|count| {
+            let limit = 13 / count + 1;
+            (Just(count), Just(limit), generate_slot_domains(count, limit), generate_slot_domains(count, limit))
+        }),
+    ) {
+        let count_slots = |domains: &[String], domain: &String| domains.iter().filter(|other| *other == domain).count();
+        let (mut pending, mut step_count) = (Vec::from_iter(0..13), 0);
+        while let Some(step) = choose_conversion_step(&current, &target, &pending, domain_limit, |_| true) {
+            let (slot, domain) = match step {
+                ConversionStep::Join(slot) => {
+                    pending.retain(|&other| other != slot);
+                    (slot, target[usize::from(slot)].clone())
+                }
+                ConversionStep::Vacate(slot) => {
+                    let mut domains = (0..domain_count).map(|domain| domain.to_string());
+                    (slot, domains.find(|domain| count_slots(&current, domain) < domain_limit).unwrap())
+                }
+            };
+            current[usize::from(slot)] = domain.clone();
+            step_count += 1;
+            prop_assert!(count_slots(&current, &domain) <= domain_limit && step_count <= 20);
+        }
+        prop_assert_eq!((current, pending), (target, Vec::new()));
     }
 
     #[test]

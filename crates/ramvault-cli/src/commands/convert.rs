@@ -1,0 +1,47 @@
+//! `ramvault convert`.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use ramvault_host::ConversionOptions;
+
+use crate::arguments::ClusterArguments;
+use crate::output::format_count;
+use crate::progress::create_step_reporter;
+use crate::status_view::format_standby_warning;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+
+    /// Most members in one enclave [default: as many as fit, in at most 3 enclaves per host]
+    #[arg(long, value_name = "N")]
+    members_per_enclave: Option<NonZeroUsize>,
+
+    /// Further losses that every array must survive while a member is out [default: its largest failure domain]
+    #[arg(long, value_name = "N")]
+    margin: Option<u8>,
+
+    /// Stop if no member can be replaced for this long
+    #[arg(long, value_name = "N", default_value_t = 1800)]
+    timeout_seconds: u32,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let cluster = arguments.cluster.open()?;
+    let options = ConversionOptions {
+        members_per_enclave: arguments.members_per_enclave,
+        margin: arguments.margin,
+        timeout: Duration::from_secs(arguments.timeout_seconds.into()),
+    };
+    let moved_count = cluster.convert_volume(&options, &create_step_reporter())?;
+    println!(
+        "moved {}; the volume has {}. Give every signer the new {}",
+        format_count(moved_count, "member"),
+        format_count(cluster.get_layout().list_enclaves().len(), "enclave"),
+        cluster.directory().get_addresses_path().display()
+    );
+    format_standby_warning(&cluster.get_status()).inspect(|warning| eprintln!("{warning}"));
+    Ok(())
+}
