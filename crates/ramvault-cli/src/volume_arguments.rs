@@ -1,5 +1,6 @@
 //! The shape and tuning of a new volume, which `up` and `create` share.
 
+use std::collections::BTreeSet;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -9,7 +10,8 @@ use clap::builder::RangedU64ValueParser;
 use clap::value_parser;
 use ramvault::{Geometry, VolumeId};
 use ramvault_host::{
-    Build, Cluster, ClusterDirectory, KeyKind, StandbyPolicy, VolumeOptions, find_enclave_binary,
+    Build, Cluster, ClusterDirectory, ClusterStatus, DEFAULT_ENCLAVE_LIMIT, Deployment, KeyKind,
+    StandbyPolicy, VolumeOptions, find_enclave_binary,
 };
 use ramvault_protocol::volume::MAX_HOME_COUNT;
 use ramvault_protocol::{MemberConfig, RefillMode};
@@ -19,6 +21,9 @@ use crate::status_view::{format_domain_warnings, format_memory_warning};
 
 /// In sectors per second, so that `--refill-seconds` does not delay a small array.
 const MIN_REFILL_RATE: u32 = 16_000;
+const MIN_PARITY: i64 = Geometry::STANDARD.loss_tolerance() as i64;
+/// Enough for three failure domains.
+const MAX_PARITY: i64 = 5;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum RefillModeArgument {
@@ -47,9 +52,14 @@ pub struct VolumeArguments {
     #[arg(long, value_name = "OLD")]
     import_from: Option<PathBuf>,
 
-    /// Members of the cache array that may be down at once, besides the 10 that it needs
-    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(3..=5))]
-    cache_parity: u8,
+    /// Members of a home array that may be down at once, besides the 10 that it needs [default: 3, or 4 or 5 in
+    /// four or three failure domains]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(MIN_PARITY..=MAX_PARITY))]
+    parity: Option<u8>,
+
+    /// The same for the cache array [default: --parity]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(MIN_PARITY..=MAX_PARITY))]
+    cache_parity: Option<u8>,
 
     /// Most sectors in the cache array
     #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().cache_line_count,
@@ -90,19 +100,53 @@ pub struct VolumeArguments {
     enclave: Option<PathBuf>,
 }
 
+/// Returns the least parity with which an array survives the loss of one failure domain, or else the highest.
+fn choose_parity(deployment: &Deployment) -> usize {
+    let domain_count = BTreeSet::from_iter(deployment.hosts.iter().map(|host| &host.domain)).len();
+    let survives_domain = |&parity: &usize| {
+        deployment.local || Geometry::STANDARD.data_count() + parity <= parity * domain_count
+    };
+    (MIN_PARITY as usize..MAX_PARITY as usize).find(survives_domain).unwrap_or(MAX_PARITY as usize)
+}
+
+/// Says what a parity above the standard one costs.
+fn format_parity_note(geometry: Geometry, status: &ClusterStatus) -> String {
+    let (slot_count, standard_count) = (geometry.slot_count(), Geometry::STANDARD.slot_count());
+    let mut note = format!(
+        "note: with parity {}, an array has {slot_count} members, and needs {:.0}% more memory and bandwidth than one \
+         of {standard_count}",
+        geometry.loss_tolerance(),
+        100.0 * (slot_count - standard_count) as f64 / standard_count as f64
+    );
+    let is_critical = |domain: &String| {
+        let is_lost =
+            |name: &str| status.hosts.iter().any(|host| host.name == name && host.domain == *domain);
+        status.arrays.iter().any(|array| array.get_tolerance_without(is_lost) == 0)
+    };
+    if let Some(host) = status.hosts.iter().find(|host| is_critical(&host.domain)) {
+        note += &format!(". While failure domain {} is down, it can lose no further member", host.domain);
+    }
+    note
+}
+
 impl VolumeArguments {
     fn get_refill_rate(&self) -> Option<NonZeroU32> {
         let rate = self.sectors.checked_div(self.refill_seconds.saturating_mul(self.arrays as u64))?;
         NonZeroU32::new(u32::try_from(rate).unwrap_or(u32::MAX).max(MIN_REFILL_RATE))
     }
 
-    fn get_options(&self, standby_policy: StandbyPolicy) -> anyhow::Result<VolumeOptions> {
+    fn get_options(
+        &self,
+        deployment: &Deployment,
+        standby_policy: StandbyPolicy,
+    ) -> anyhow::Result<VolumeOptions> {
         let standard = Geometry::STANDARD;
-        let cache_geometry = Geometry::for_cache(self.cache_parity.into())?;
+        let parity = self.parity.map_or_else(|| choose_parity(deployment), usize::from);
+        let cache_geometry = Geometry::for_cache(self.cache_parity.map_or(parity, usize::from))?;
         Ok(VolumeOptions {
             array_count: self.arrays,
             sector_count: self.sectors,
-            geometry: standard,
+            geometry: Geometry::new(standard.data_count(), parity, standard.shard_bytes())?,
             cache_geometry,
             cache_line_count: self.cache_lines,
             cache_polling_us: self.polling_us,
@@ -153,7 +197,8 @@ impl VolumeArguments {
         directory: &ClusterDirectory,
         standby_policy: StandbyPolicy,
     ) -> anyhow::Result<()> {
-        let (options, build) = (self.get_options(standby_policy)?, self.load_build(directory)?);
+        let deployment = Deployment::load(&directory.get_deployment_path())?;
+        let (options, build) = (self.get_options(&deployment, standby_policy)?, self.load_build(directory)?);
         let cluster = Cluster::create(directory, &options, &build, &create_step_reporter())?;
         let status = cluster.get_status();
         println!("{}", crate::status_view::format_summary(&status));
@@ -162,6 +207,15 @@ impl VolumeArguments {
         if let Some(limit) = spare_limit.filter(|_| self.spare_limit.is_none()) {
             eprintln!(
                 "note: the spare limit is {limit}, because the hosts lack the memory for a spare per sector"
+            );
+        }
+        if options.geometry != Geometry::STANDARD {
+            eprintln!("{}", format_parity_note(options.geometry, &status));
+        }
+        if let Some(limit) = cluster.get_layout().enclave_limit.filter(|&limit| limit > DEFAULT_ENCLAVE_LIMIT)
+        {
+            eprintln!(
+                "note: a host runs up to {limit} enclaves; more hosts would keep that at {DEFAULT_ENCLAVE_LIMIT}"
             );
         }
         for warning in format_domain_warnings(&status).chain(format_memory_warning(&status)) {

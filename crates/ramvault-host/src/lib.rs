@@ -46,6 +46,7 @@ pub use keys::KeyKind;
 pub use layout::{ArrayLayout, ArrayRole, Layout, MemberLayout, SlotId};
 pub use local::{LOCAL_HOST_NAME, LocalCluster, LocalPreparation, prepare_local_directory};
 pub use logging::{close_log, initialize_logging};
+pub use placement::DEFAULT_ENCLAVE_LIMIT;
 pub use standby::{StandbyLayout, StandbyPolicy};
 pub use status::{
     ArrayState, ArrayStatus, ClusterStatus, HostStatus, LifecycleState, LifecycleStatus, MemberReport,

@@ -8,6 +8,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use conversion::{ConversionStep, CurrentArray, choose_conversion_step, plan_conversion};
+pub use groups::DEFAULT_ENCLAVE_LIMIT;
 pub(crate) use groups::{ArrayShape, GroupingPolicy, VolumePlan, plan_volume};
 
 /// A host and what it can still take.

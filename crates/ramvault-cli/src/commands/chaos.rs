@@ -1,6 +1,7 @@
 //! `ramvault chaos`: seeded faults on real processes under load, with a check of every answer.
 
 use std::fs::File;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -45,6 +46,9 @@ pub struct Arguments {
     /// The number of home arrays
     #[arg(long, default_value_t = 2, conflicts_with = "existing")]
     arrays: usize,
+    /// As in `up` and `create`
+    #[arg(long, value_name = "N", conflicts_with = "existing")]
+    members_per_enclave: Option<NonZeroUsize>,
     /// The sectors to use [default: 16384, or all with --existing]
     #[arg(long, value_parser = value_parser!(u64).range(BLOCK_SECTORS..))]
     sectors: Option<u64>,
@@ -134,8 +138,10 @@ fn run_operations(arguments: &Arguments, kinds: &[StepKind]) -> Result<ChaosRepo
     let is_empty = directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "--operations needs an empty directory, and {} is not empty", directory.display());
     let sector_count = arguments.sectors.unwrap_or(DEFAULT_SECTOR_COUNT);
-    let create_arguments =
+    let mut create_arguments =
         vec![format!("--arrays={}", arguments.arrays), format!("--sectors={sector_count}")];
+    create_arguments
+        .extend(arguments.members_per_enclave.map(|count| format!("--members-per-enclave={count}")));
     let kinds = if kinds.is_empty() { StepKind::value_variants() } else { kinds };
     let progress_bar = create_progress_bar("starting the hosts", 1);
     let (executable, enclave_path) = (std::env::current_exe()?, find_enclave_binary()?);
@@ -154,6 +160,7 @@ fn run_on_testbed(arguments: &Arguments) -> Result<ChaosReport> {
     let options = VolumeOptions {
         array_count: arguments.arrays,
         sector_count,
+        members_per_enclave: arguments.members_per_enclave.or(VolumeOptions::default().members_per_enclave),
         member_config: MemberConfig { scrub_period, ..VolumeOptions::default().member_config },
         ..VolumeOptions::default()
     };

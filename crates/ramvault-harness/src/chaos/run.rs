@@ -114,7 +114,7 @@ pub fn run_chaos(target: Target, options: &ChaosOptions, progress: ProgressCallb
         seed: options.load.seed,
         rate: options.load.rate,
         seconds,
-        enclave_count: layout.iter_members().count(),
+        enclave_count: layout.list_enclaves().len(),
         sector_count,
         verified_sector_count,
         load: ledger.statistics.summarize_load(),
@@ -160,7 +160,7 @@ impl Run<'_> {
     }
 
     fn run_rounds(&self, testbed: &Testbed, kinds: &[FaultKind], plan: LoadPlan) -> Vec<FaultRecord> {
-        let mut schedule = Schedule::new(plan.seed, kinds, self.cluster.get_layout().arrays.len());
+        let mut schedule = Schedule::new(plan.seed, kinds, &self.cluster.get_layout().list_groups());
         let mut records = Vec::new();
         loop {
             thread::sleep(ROUND_INTERVAL);

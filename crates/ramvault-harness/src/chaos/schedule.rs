@@ -64,7 +64,7 @@ impl FaultKind {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Fault {
     pub kind: FaultKind,
-    /// `None` for a fault of the signer, or of all arrays.
+    /// The first array of the placement group whose enclaves it affects. `None` for the signer, or all arrays.
     pub array: Option<usize>,
     /// From the start of the round.
     pub delay: Duration,
@@ -75,36 +75,37 @@ pub(super) struct Fault {
 pub(super) struct Schedule {
     random: ChaCha8Rng,
     kinds: Vec<FaultKind>,
-    array_count: usize,
+    /// The first array of each placement group. The last one is the cache array, which carries every commit.
+    arrays: Vec<usize>,
     /// Array faults are drawn without replacement, so that a short run has every kind.
     unused_kinds: Vec<FaultKind>,
     round_index: usize,
 }
 
 impl Schedule {
-    pub fn new(seed: u64, kinds: &[FaultKind], array_count: usize) -> Self {
+    pub fn new(seed: u64, kinds: &[FaultKind], groups: &[Vec<usize>]) -> Self {
+        let arrays = groups.iter().map(|group| group[0]).collect();
         let random = ChaCha8Rng::seed_from_u64(!seed);
-        Self { random, kinds: kinds.to_vec(), array_count, unused_kinds: Vec::new(), round_index: 0 }
+        Self { random, kinds: kinds.to_vec(), arrays, unused_kinds: Vec::new(), round_index: 0 }
     }
 
-    /// A round has at most one fault per array, and ends when its arrays are healthy. A fault that takes
+    /// A round has at most one fault per group, and ends when its arrays are healthy. A fault that takes
     /// more than `loss_tolerance` slots down has a round of its own, because its signer must stay alive.
     pub fn draw_round(&mut self) -> Vec<Fault> {
         self.round_index += 1;
-        let mut targets = Vec::new();
+        let (mut targets, cache_index) = (Vec::new(), self.arrays.len() - 1);
         let majority_kinds = FaultKind::MAJORITY_KINDS.into_iter().filter(|kind| self.kinds.contains(kind));
         if self.round_index.is_multiple_of(6)
             && let Some(kind) = majority_kinds.cycle().nth(self.round_index / 6 - 1)
         {
-            let cache_array = self.array_count - 1;
-            let array = if kind == FaultKind::HomeLoss {
-                self.random.random_range(0..cache_array)
+            let index = if kind == FaultKind::HomeLoss {
+                self.random.random_range(0..cache_index)
             } else {
-                cache_array
+                cache_index
             };
             return vec![Fault {
                 kind,
-                array: Some(array),
+                array: Some(self.arrays[index]),
                 delay: Duration::ZERO,
                 seed: self.random.random(),
             }];
@@ -112,11 +113,10 @@ impl Schedule {
         if self.round_index % 6 == 4 && self.kinds.contains(&FaultKind::HostFailure) {
             targets.push((FaultKind::HostFailure, None));
         } else {
-            // The last array is the cache array, which carries every commit.
-            let mut arrays: Vec<usize> = (0..self.array_count - 1).collect();
+            let mut arrays = self.arrays[..cache_index].to_vec();
             arrays.shuffle(&mut self.random);
-            arrays.truncate((self.array_count / 8).max(2));
-            arrays.extend(self.random.random_ratio(2, 3).then_some(self.array_count - 1));
+            arrays.truncate((self.arrays.len() / 8).max(2));
+            arrays.extend(self.random.random_ratio(2, 3).then_some(self.arrays[cache_index]));
             targets
                 .extend(arrays.into_iter().filter_map(|array| Some((self.draw_array_kind()?, Some(array)))));
         }
@@ -159,7 +159,7 @@ mod tests {
     use super::*;
 
     fn draw_rounds(seed: u64, kinds: &[FaultKind], round_count: usize) -> Vec<Vec<Fault>> {
-        let mut schedule = Schedule::new(seed, kinds, 3);
+        let mut schedule = Schedule::new(seed, kinds, &[vec![0], vec![1], vec![2]]);
         (0..round_count).map(|_| schedule.draw_round()).collect()
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -65,7 +66,9 @@ pub fn retry_until_ok<T>(timeout: Duration, mut get_result: impl FnMut() -> Resu
 
 impl Testbed {
     pub fn start(directory: &Path, options: &VolumeOptions, enclave_path: &Path, seed: u64) -> Result<Self> {
-        let slot_count = (options.array_count as u64 + 1) * options.geometry.slot_count() as u64;
+        let member_limit = options.members_per_enclave.map_or(usize::MAX, NonZeroUsize::get);
+        let slot_count =
+            ((options.array_count.div_ceil(member_limit) + 1) * options.geometry.slot_count()) as u64;
         let (required_count, limit) = (slot_count * DESCRIPTORS_PER_SLOT + 256, raise_descriptor_limit()?);
         ensure!(
             required_count <= limit,
@@ -94,6 +97,12 @@ impl Testbed {
         self.cluster().get_layout().arrays[array].genesis.clone()
     }
 
+    /// Returns the arrays that share the enclaves of `array`, itself included.
+    pub fn list_group_arrays(&self, array: usize) -> Vec<usize> {
+        let mut groups = self.cluster().get_layout().list_groups().into_iter();
+        groups.find(|group| group.contains(&array)).expect("each array is in a group")
+    }
+
     pub fn list_slots(&self, array: usize) -> Vec<u8> {
         (0..self.cluster().get_layout().arrays[array].members.len() as u8).collect()
     }
@@ -116,7 +125,7 @@ impl Testbed {
         self.list_slots(array).into_iter().map(|slot| self.get_status(array, slot)).collect()
     }
 
-    /// Sends SIGKILL. The supervisor restarts each slot blank.
+    /// Sends SIGKILL. The supervisor restarts each slot blank, in every array of its enclave.
     pub fn kill_members(&self, array: usize, slots: &[u8]) -> Result<()> {
         for &slot in slots {
             self.get_enclave(array, slot)?.kill();
@@ -126,7 +135,9 @@ impl Testbed {
     }
 
     fn expect_restart(&self, array: usize, slot: u8) {
-        *self.expected_restarts.lock().entry(SlotId { array, slot }).or_default() += 1;
+        for array in self.list_group_arrays(array) {
+            *self.expected_restarts.lock().entry(SlotId { array, slot }).or_default() += 1;
+        }
     }
 
     /// Counts all restarts of the slot so far as expected.

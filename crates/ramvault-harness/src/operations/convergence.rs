@@ -1,5 +1,6 @@
 //! The state that a cluster must reach by itself once the faults and commands of a round have ended.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
 
@@ -33,7 +34,10 @@ impl OperationsTestbed {
             }
             check_members(&status, &layout, &destroyed_hosts)?;
             check_domain_limit(&status)?;
-            self.fleet.machines.iter().try_for_each(|machine| check_enclave_count(machine, &status))?;
+            self.fleet
+                .machines
+                .iter()
+                .try_for_each(|machine| check_enclave_count(machine, &status, &layout))?;
             Ok(status)
         });
         if result.is_err() {
@@ -111,9 +115,12 @@ fn check_domain_limit(status: &ClusterStatus) -> Result<()> {
 }
 
 /// Finds an enclave that its host has forgotten, which `status` cannot show.
-fn check_enclave_count(machine: &Machine, status: &ClusterStatus) -> Result<()> {
+fn check_enclave_count(machine: &Machine, status: &ClusterStatus, layout: &Layout) -> Result<()> {
     let members = status.iter_members().filter(|member| member.host == machine.name);
-    let (count, expected_count) = (machine.count_enclaves()?, members.count());
+    let addresses = BTreeSet::from_iter(members.map(|member| member.address));
+    let (count, expected_count) = (machine.count_enclaves()?, addresses.len());
     ensure!(count == expected_count, "{} runs {count} enclaves; expected {expected_count}", machine.name);
+    let limit = layout.enclave_limit.unwrap_or(usize::MAX);
+    ensure!(count <= limit, "{} runs {count} enclaves; the limit is {limit}", machine.name);
     Ok(())
 }

@@ -11,7 +11,7 @@ use super::{Candidate, Location, PlacementError, Planner};
 use crate::{SlotId, StandbyPolicy};
 
 /// A Nitro machine runs 4 enclaves, and an upgrade needs one of them.
-const DEFAULT_ENCLAVE_LIMIT: usize = 3;
+pub const DEFAULT_ENCLAVE_LIMIT: usize = 3;
 /// The planned memory of all members of a shared enclave, with their spares.
 const MAX_ENCLAVE_BYTES: u64 = MAX_TABLE_BYTES;
 

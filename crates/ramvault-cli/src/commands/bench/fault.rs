@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use ramvault_harness::load::Workload;
-use ramvault_host::{Cluster, ClusterStatus, SlotStatus};
+use ramvault_host::{Cluster, ClusterStatus, SlotId, SlotStatus};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 use super::arguments::parse_seconds;
@@ -54,6 +54,8 @@ pub struct Fault {
     count: usize,
     start_offset: Duration,
     pause_duration: Duration,
+    /// The first array of each placement group.
+    first_arrays: Vec<usize>,
 }
 
 /// Holds a pidfd, so that a signal cannot reach another process that reuses the pid.
@@ -75,8 +77,20 @@ impl FaultArguments {
                 "--fault-at {start_offset:?} is not within the run of {duration:?}"
             );
         }
-        let fault = Fault { kind, count: self.fault_count.into(), start_offset, pause_duration };
-        fault.select_victims(&cluster.get_status())?;
+        let (status, layout) = (cluster.get_status(), cluster.get_layout());
+        let groups = layout.list_groups();
+        // The enclaves of an unfinished conversion belong to several groups, whose losses would add up.
+        let first_arrays = Vec::from_iter(groups.iter().map(|arrays| arrays[0]));
+        let has_one_group = |slots: &Vec<SlotId>| {
+            groups.iter().any(|arrays| slots.iter().all(|id| arrays.contains(&id.array)))
+        };
+        ensure!(
+            layout.list_enclaves().iter().all(has_one_group),
+            "--fault requires that `ramvault convert` has finished"
+        );
+        let fault =
+            Fault { kind, count: self.fault_count.into(), start_offset, pause_duration, first_arrays };
+        fault.select_victims(&status)?;
         Ok(Some(fault))
     }
 }
@@ -158,11 +172,12 @@ impl Fault {
         Ok(())
     }
 
-    /// Selects `count` consecutive slots of each array, from a different slot in each.
+    /// Selects `count` consecutive enclaves of each placement group, from a different slot in each.
     fn select_processes(&self, status: &ClusterStatus, slot_offset: usize) -> anyhow::Result<Vec<Process>> {
         let mut processes = Vec::new();
-        for (index, array) in status.arrays.iter().enumerate() {
-            for member in array.members.iter().cycle().skip(index + slot_offset).take(self.count) {
+        for &index in &self.first_arrays {
+            let members = status.arrays[index].members.iter();
+            for member in members.cycle().skip(index + slot_offset).take(self.count) {
                 let process = open_process(status, member);
                 processes.push(
                     process.with_context(|| format!("cannot signal array {index}, slot {}", member.slot))?,

@@ -91,7 +91,7 @@ impl Demo {
                 println!("{step:40} its successor committed after {} ms", start.elapsed().as_millis());
             }
         }
-        Ok(layout.iter_members().count())
+        Ok(layout.list_enclaves().len())
     }
 
     /// Returns the number of acknowledged updates.

@@ -66,9 +66,12 @@ impl FaultScript<'_> {
         memory_signer.wait_until_attached()?;
         self.recorder.read_all_sectors(memory_signer)?;
         self.kill_together(array, &slots)?;
-        self.recover_array(array)?;
-        self.testbed.wait_until_healthy(array)?;
-        self.wait_until_undamaged(array)?;
+        let arrays = self.testbed.list_group_arrays(array);
+        arrays.iter().try_for_each(|&array| self.recover_array(array))?;
+        for array in arrays {
+            self.testbed.wait_until_healthy(array)?;
+            self.wait_until_undamaged(array)?;
+        }
         *signer = None;
         signer.insert(self.recorder.start_signer()?).wait_until_attached()
     }

@@ -52,16 +52,17 @@ impl<'a> FaultScript<'a> {
 
     pub fn inject_fault(&mut self, fault: &Fault) -> Result<()> {
         let array = fault.array.unwrap_or(0);
+        let groups = self.testbed.cluster().get_layout().list_groups();
         let arrays = match fault.kind {
             FaultKind::FrameFaults => return self.inject_frame_faults(),
             FaultKind::SignerCrash => return self.crash_signer(),
             FaultKind::SignerFork => return self.fork_signer(),
-            FaultKind::HostFailure => 0..self.testbed.cluster().get_layout().arrays.len(),
-            _ => array..array + 1,
+            FaultKind::HostFailure => groups.concat(),
+            _ => self.testbed.list_group_arrays(array),
         };
         match fault.kind {
             FaultKind::Kill => self.kill_members(array)?,
-            FaultKind::Pause => self.pause_members(arrays.clone())?,
+            FaultKind::Pause => self.pause_members(&[array])?,
             FaultKind::Partition => self.partition_array(array),
             FaultKind::Disconnect => self.testbed.proxy().disconnect(array, Parties::ALL),
             FaultKind::DelayThenKill => self.delay_then_kill(array)?,
@@ -71,15 +72,15 @@ impl<'a> FaultScript<'a> {
             FaultKind::CacheLoss => self.lose_cache_members(array)?,
             FaultKind::HomeLoss => self.lose_home_members(array)?,
             FaultKind::HiddenMembers => self.hide_members(array)?,
-            _ => self.fail_hosts(arrays.clone())?,
+            _ => self.fail_hosts(&Vec::from_iter(groups.iter().map(|group| group[0])))?,
         }
-        for array in arrays {
+        for &array in &arrays {
             self.testbed.wait_until_healthy(array)?;
             self.wait_until_undamaged(array)?;
         }
         if fault.kind == FaultKind::Clone {
             // The clone competes with each process of its slot, and the loser exits.
-            self.testbed.accept_restarts(array, self.target_slots[0])?;
+            arrays.iter().try_for_each(|&array| self.testbed.accept_restarts(array, self.target_slots[0]))?;
         }
         Ok(())
     }
@@ -111,20 +112,20 @@ impl<'a> FaultScript<'a> {
         Ok(())
     }
 
-    fn pause_members(&mut self, arrays: Range<usize>) -> Result<()> {
+    fn pause_members(&mut self, arrays: &[usize]) -> Result<()> {
         self.description = format!("pause slots {:?}", self.target_slots);
         let paused: Result<Vec<_>> =
-            arrays.map(|array| self.testbed.pause_members(array, &self.target_slots)).collect();
+            arrays.iter().map(|&array| self.testbed.pause_members(array, &self.target_slots)).collect();
         self.sleep_randomly(200..2500);
         paused.map(drop)
     }
 
-    fn fail_hosts(&mut self, mut arrays: Range<usize>) -> Result<()> {
+    fn fail_hosts(&mut self, arrays: &[usize]) -> Result<()> {
         if self.random.random_ratio(1, 3) {
             return self.pause_members(arrays);
         }
         self.description = format!("kill slots {:?}", self.target_slots);
-        arrays.try_for_each(|array| self.testbed.kill_members(array, &self.target_slots))
+        arrays.iter().try_for_each(|&array| self.testbed.kill_members(array, &self.target_slots))
     }
 
     fn partition_array(&mut self, array: usize) {
