@@ -43,7 +43,10 @@ fn count_children(host: &TestHost) -> usize {
 #[test]
 fn too_few_domains_and_too_little_memory_are_refused() {
     let deployment = TestDeployment::start(&["a", "b", "c", "d", "D"], "");
-    assert_refusal(deployment.run_create(&SMALL_VOLUME), "need 5 domains, but the eligible hosts span 4");
+    let arguments = [&SMALL_VOLUME[..], &["--parity=3"]].concat();
+    assert_refusal(deployment.run_create(&arguments), "need 5 domains, but the eligible hosts span 4");
+    let deployment = TestDeployment::start(&["a", "b", "B"], "");
+    assert_refusal(deployment.run_create(&SMALL_VOLUME), "need 3 domains, but the eligible hosts span 2");
     let deployment = TestDeployment::start(&SIX_DOMAINS[..5], "memory_mib = 16");
     assert_refusal(deployment.run_create(&SMALL_VOLUME), "does not fit in memory");
     assert_eq!(deployment.hosts.iter().map(count_children).sum::<usize>(), 0);

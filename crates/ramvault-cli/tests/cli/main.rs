@@ -28,3 +28,4 @@ mod supervision;
 mod support;
 mod up_and_down;
 mod upgrade;
+mod zones;

@@ -67,7 +67,12 @@ impl Cluster {
                 let result = plan_array(&layout, &status, &answers, index).and_then(|recovery| {
                     check_dead_members(&recovery, &status.arrays[index], &answers)
                         .inspect_err(|_| timeout = PLAN_TIMEOUT + MAX_SESSION_SILENCE)?;
-                    plan.targets.extend(self.place_joiners(&mut layout, &mut status, index)?);
+                    plan.targets.extend(self.place_joiners(
+                        &mut layout,
+                        &mut status,
+                        index,
+                        &plan.targets,
+                    )?);
                     plan.arrays.insert(index, recovery);
                     Ok(())
                 });
@@ -124,25 +129,36 @@ impl Cluster {
     }
 
     /// Gives other hosts as many of the array's slots without an enclave as fit, in `layout` and `status` too.
+    /// Each takes along the other members of its enclave.
     /// Fails if the array would stay below a read quorum, because the seal would then destroy shards for nothing.
     fn place_joiners(
         &self,
         layout: &mut Layout,
         status: &mut ClusterStatus,
         index: usize,
+        targets: &BTreeMap<SlotId, String>,
     ) -> Result<BTreeMap<SlotId, String>> {
+        let is_available = |host: &str| is_reachable(status, host) && !is_drained(status, host);
+        // An earlier array of the plan may have moved the slot's enclave.
         let lacks_host = |member: &&SlotStatus| {
-            !member.holds_slot() && (!is_reachable(status, &member.host) || is_drained(status, &member.host))
+            !member.holds_slot() && !is_available(&member.host) && !targets.contains_key(&member.get_id())
         };
-        let slots =
+        let ids =
             Vec::from_iter(status.arrays[index].members.iter().filter(lacks_host).map(SlotStatus::get_id));
-        let (mut targets, mut errors) = (BTreeMap::new(), Vec::new());
-        for id in slots {
-            match self.place_slots(layout, status, &layout.get_member(id).host, &[id], &[]) {
-                Ok(target) => {
-                    layout.get_member_mut(id).host = target[&id].clone();
-                    status.arrays[index].slot_hosts.add_host(id.slot, &target[&id], Presence::Member);
-                    targets.extend(target);
+        let (mut new_targets, mut errors) = (BTreeMap::new(), Vec::new());
+        for id in ids {
+            let (source, slots) = (layout.get_member(id).host.clone(), layout.expand_to_enclaves([id]));
+            match self.place_enclaves(layout, status, &source, &slots, &[]) {
+                Ok(placed) => {
+                    for id in slots {
+                        layout.get_member_mut(id).host = placed[0].host.clone();
+                        status.arrays[id.array].slot_hosts.add_host(
+                            id.slot,
+                            &placed[0].host,
+                            Presence::Member,
+                        );
+                        new_targets.insert(id, placed[0].host.clone());
+                    }
                 }
                 Err(error) => errors.push(error),
             }
@@ -153,7 +169,7 @@ impl Cluster {
             errors.len(),
             errors[0]
         );
-        Ok(targets)
+        Ok(new_targets)
     }
 
     fn start_joiners(&self, targets: &BTreeMap<SlotId, String>) -> Result<()> {
@@ -162,16 +178,18 @@ impl Cluster {
         self.distribute_builds(&base, &status, |host| targets.values().any(|name| *name == host.name))?;
         self.publish_layout(base.clone(), &status);
         let mut layout = Layout::clone(&base);
-        for (&id, name) in targets {
-            let array = &status.arrays[id.array];
-            let current = &array.members[usize::from(id.slot)];
-            // Since the plan, the slot's host may have returned, or a standby may have taken the slot.
-            if current.pid.is_none() && !current.holds_slot() {
-                let (client, member) =
-                    (self.hosts.create_client(self.deployment().get_host(name)?), layout.get_member_mut(id));
-                (member.host, member.address) =
-                    (name.clone(), client.send_request(Request::ReserveSlot { slot: id })?);
-                member.abandoned_join_segment = array.find_join_segment(id.slot);
+        // Since the plan, the slot's host may have returned, or a standby may have taken the slot.
+        let is_down = |&id: &SlotId| {
+            let current = status.get_member(id);
+            current.pid.is_none() && !current.holds_slot() && base.get_member(id).host != targets[&id]
+        };
+        for down_slots in base.group_by_enclave(targets.keys().copied().filter(is_down)) {
+            let (host, slots) = (&targets[&down_slots[0]], base.expand_to_enclaves(down_slots));
+            let address = self.reserve_enclave(&status, &slots, host)?;
+            for id in slots {
+                let member = layout.get_member_mut(id);
+                (member.host, member.address) = (host.clone(), address);
+                member.abandoned_join_segment = status.arrays[id.array].find_join_segment(id.slot);
                 (member.join_margin, member.prefill) = (None, Some(PrefillKind::Successor));
             }
         }

@@ -365,22 +365,6 @@ impl Cluster {
         Ok(())
     }
 
-    /// Like [`Self::place_enclaves`], by slot.
-    pub(super) fn place_slots(
-        &self,
-        layout: &Layout,
-        status: &ClusterStatus,
-        source: &str,
-        slots: &[SlotId],
-        target_names: &[String],
-    ) -> Result<std::collections::BTreeMap<SlotId, String>> {
-        let targets = self.place_enclaves(layout, status, source, slots, target_names)?;
-        Ok(targets
-            .iter()
-            .flat_map(|target| target.slots.iter().map(|&id| (id, target.host.clone())))
-            .collect())
-    }
-
     /// Returns the new host of every enclave of `source`, or refuses before anything has changed.
     pub(super) fn place_enclaves(
         &self,
