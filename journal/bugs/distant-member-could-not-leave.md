@@ -24,3 +24,7 @@ That test has 16 sectors. With 47,000, the [tag check](leave-ignored-damage-foun
 
 A peer's window now follows its round trip, from 8 to 128 requests. That alone did not finish within 60 s. The leaver also keeps its raised timeouts after a preempted seal. Keeping the check across refusals [was unsafe](leave-used-a-stale-tag-check.md).
 Test: `the_tag_check_of_a_home_of_47000_sectors_ends_at_a_round_trip_of_1500_ms`. No real link of that length was tested.
+
+## Later
+
+Protocol version 6 has the round trip in `Prepare`, so the first seal succeeds and the count covers only jitter ([seal-pauses.md](../seal-pauses.md)).

@@ -13,4 +13,4 @@ So it omitted spares again, and the sealed members decoded them from each other,
 
 **Cost.** Writes carry all their spares for as long as a successor lags that far.
 
-**Limit.** A seal still decodes the spares of fewer writes. The slowest write of those 5 moves took 4 s, at 200 ms.
+That left the spares of fewer writes to the seal, and the slowest write of those 5 moves took 4 s, at 200 ms. [A planned seal now decodes none](../seal-pauses.md).

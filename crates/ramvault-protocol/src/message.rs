@@ -8,6 +8,7 @@ mod encoding;
 pub(crate) mod since_version_6;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -117,6 +118,9 @@ pub enum Body {
     },
     Prepare {
         ballot: Ballot,
+        /// As the proposer's probe has measured it. The voters yield to the proposer for a multiple of it.
+        #[serde(default, with = "crate::message::since_version_6")]
+        round_trip: Duration,
     },
     Promise {
         ballot: Ballot,
@@ -288,6 +292,7 @@ pub enum Body {
     /// The `Prepare` of a majority seal, which a refilling member promises too. Since version 6.
     MajorityPrepare {
         ballot: Ballot,
+        round_trip: Duration,
     },
 }
 
@@ -430,6 +435,9 @@ pub struct Ack {
     pub counts_shards: bool,
     #[serde(default, with = "since_version_6")]
     pub header_coverage: HeaderCoverage,
+    /// Whether the member has a successor or is about to leave. Its seal would wait for every omitted spare.
+    #[serde(default, with = "since_version_6")]
+    pub expects_seal: bool,
 }
 
 /// Whether a member has the header of each sector of which it has a shard.

@@ -102,6 +102,7 @@ fn create_core_messages() -> Vec<Message> {
             is_spare_memory_full: true,
             counts_shards: false,
             header_coverage: HeaderCoverage::Unknown,
+            expects_seal: false,
         }),
         Body::Sealed,
         Body::Fetch(Fetch { request_id, position: first, sectors: sectors.clone().into() }),
@@ -115,7 +116,7 @@ fn create_core_messages() -> Vec<Message> {
             silent_slots: [Slot(0), Slot(12)].into_iter().collect(),
             is_damaged: false,
         },
-        Body::Prepare { ballot },
+        Body::Prepare { ballot, round_trip: Duration::ZERO },
         Body::Promise {
             domain: None,
             is_refilling: false,
@@ -184,6 +185,7 @@ fn create_version_5_messages() -> Vec<Message> {
             is_spare_memory_full: false,
             counts_shards: true,
             header_coverage: HeaderCoverage::Unknown,
+            expects_seal: false,
         }),
         Body::FetchDeclined { request_id: 1000, progress },
         Body::ProbeReply {
@@ -271,6 +273,7 @@ fn create_version_6_messages() -> Vec<Message> {
         header: Some(&[0xdd; 32]),
     });
     let entries = vec![Arc::new(Entry { version, shards: shards.clone() })];
+    let round_trip = Duration::from_millis(120);
     let bodies = [
         Body::Record(Arc::new(record)),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2, has_seen_exit: true, domain },
@@ -290,7 +293,8 @@ fn create_version_6_messages() -> Vec<Message> {
             domain,
             has_seen_exit: true,
         }),
-        Body::MajorityPrepare { ballot },
+        Body::Prepare { ballot, round_trip },
+        Body::MajorityPrepare { ballot, round_trip },
         Body::MajorityLevel { ballot, start: Version(31), promisers: (6..13).map(Slot).collect() },
         Body::FetchHeaders(create_fetch()),
         Body::Write(Write {
@@ -309,6 +313,7 @@ fn create_version_6_messages() -> Vec<Message> {
             is_spare_memory_full: false,
             counts_shards: true,
             header_coverage: HeaderCoverage::Complete,
+            expects_seal: true,
         }),
     ];
     let messages = bodies.into_iter().map(|body| Message { segment: Segment(3), body });

@@ -96,25 +96,31 @@ fn a_full_batch_asks_the_remaining_voters_before_its_deadline() {
     read_with_read_quorum(&mut script, V1, Duration::from_millis(500));
 }
 
-#[test]
-fn a_proposer_that_was_often_preempted_does_not_yield_to_its_own_abandoned_ballot() {
-    let mut script = Script::start();
-    let proposer = script.founders[3];
-    let drop_promises = |script: &mut Script| {
-        script.drop_messages(move |envelope| match envelope.get_kind() {
-            MessageKind::Attach => envelope.to != proposer,
-            kind => kind == MessageKind::Promise && envelope.to == proposer,
-        })
-    };
-    for _ in 0..3 {
-        let (rule, segment) = (drop_promises(&mut script), script.get_record(0).segment);
+/// Gives only `proposer` the next attach, and no promise.
+fn drop_promises(script: &mut Script, proposer: NodeId) -> RuleId {
+    script.drop_messages(move |envelope| match envelope.get_kind() {
+        MessageKind::Attach => envelope.to != proposer,
+        kind => kind == MessageKind::Promise && envelope.to == proposer,
+    })
+}
+
+fn preempt_proposer(script: &mut Script, proposer: NodeId, segment_count: usize) {
+    for _ in 0..segment_count {
+        let (rule, segment) = (drop_promises(script, proposer), script.get_record(0).segment);
         let writer = script.begin_attach(0);
         script.wait_until("another proposer decides", |cluster| cluster.get_record(0).segment > segment);
         script.kill(writer);
         script.remove_rule(rule);
         script.run_for(Duration::from_millis(1));
     }
-    let (rule, segment) = (drop_promises(&mut script), script.get_record(0).segment);
+}
+
+#[test]
+fn a_proposer_that_was_often_preempted_does_not_yield_to_its_own_abandoned_ballot() {
+    let mut script = Script::start();
+    let proposer = script.founders[3];
+    preempt_proposer(&mut script, proposer, 3);
+    let (rule, segment) = (drop_promises(&mut script, proposer), script.get_record(0).segment);
     script.begin_attach(0);
     script.wait_until("the proposer seals", |cluster| cluster.get_status(proposer).is_sealed);
     // The phase is abandoned after 300 ms.
@@ -122,4 +128,17 @@ fn a_proposer_that_was_often_preempted_does_not_yield_to_its_own_abandoned_ballo
     assert_eq!(script.get_record(0).segment, segment, "the other voters have not yielded");
     script.remove_rule(rule);
     assert!(script.run_until(Duration::from_millis(250), |cluster| cluster.get_record(0).segment > segment));
+}
+
+#[test]
+fn the_death_of_a_proposer_that_was_often_preempted_pauses_the_array_for_under_a_second() {
+    let mut script = Script::start();
+    let proposer = script.founders[3];
+    preempt_proposer(&mut script, proposer, 5);
+    drop_promises(&mut script, proposer);
+    let segment = script.get_record(0).segment;
+    script.begin_attach(0);
+    script.wait_until("the proposer seals", |cluster| cluster.get_status(proposer).is_sealed);
+    script.kill(proposer);
+    assert!(script.run_until(Duration::from_millis(600), |cluster| cluster.get_record(0).segment > segment));
 }

@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ramvault_codec::Geometry;
-use ramvault_harness::simulator::{Cluster, ClusterConfig, NodeId, RuleId};
-use ramvault_protocol::{ArrayEvent, Role, Slot, SlotSet, Timestamp};
+use ramvault_harness::simulator::{Cluster, ClusterConfig, FIRST_RELEASE, NodeId, RuleId};
+use ramvault_protocol::{ArrayEvent, PrefillKind, Role, Slot, SlotSet, Timestamp};
 
 const MAX_LATENCY: Duration = Duration::from_millis(50);
+/// No call may wait for the retry timer of a member.
+const MAX_LATENCY_WITHOUT_RETRY: Duration = Duration::from_millis(12);
 const SECTOR_COUNT: u32 = 64;
 /// The time between calls, and the writer's `tail_limit`. A gap of half a second fits the tail, exceeds it
 /// with few entries, as with large batches, or has more entries than any default tail.
@@ -25,13 +27,17 @@ struct LoadedArray {
 }
 
 impl LoadedArray {
-    fn start(geometry: Geometry, (call_interval, tail_limit): (Duration, usize), seed: u64) -> Self {
+    fn start(
+        geometry: Geometry,
+        (call_interval, tail_limit): (Duration, usize),
+        seed: u64,
+        message_bytes: usize,
+    ) -> Self {
         let geometry =
             Geometry::new(geometry.data_count(), geometry.slot_count() - geometry.data_count(), 32).unwrap();
         let mut config =
             ClusterConfig { geometry, sector_counts: vec![SECTOR_COUNT], seed, ..ClusterConfig::new(10, 3) };
-        // As with full-size shards, a long gap takes many replies.
-        config.member.limits.message_bytes = 1000;
+        config.member.limits.message_bytes = message_bytes;
         config.writer.tail_limit = tail_limit;
         let mut cluster = Cluster::new(config);
         let writer = cluster.attach(0);
@@ -113,18 +119,33 @@ impl LoadedArray {
         self.cluster.report_connection(self.writer, Slot(slot as u8), false);
     }
 
+    /// Repeats the request as a host does. Returns the number of seals.
+    fn hand_over(&mut self, slot: usize) -> u64 {
+        let (incumbent, segment) = (self.cluster.get_members(0)[slot], self.cluster.get_record(0).segment);
+        let successor = self.cluster.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor);
+        let deadline = self.cluster.get_time() + Duration::from_secs(30);
+        while self.cluster.is_alive(incumbent) {
+            assert!(self.cluster.get_time() < deadline, "no handover after 30 s");
+            self.cluster.request_handover(incumbent, 2);
+            self.run_for(Duration::from_millis(50));
+        }
+        self.cluster.set_route(0, slot, successor);
+        self.cluster.get_record(0).segment.0 - segment.0
+    }
+
     fn start_joiner(&mut self, slot: usize) {
         self.cluster.start_member(0, slot);
         self.cluster.report_connection(self.writer, Slot(slot as u8), true);
     }
 }
 
-fn check_max_latency(inject_faults: impl Fn(&mut LoadedArray, usize)) {
+fn check_max_latency(max_latency: Duration, inject_faults: impl Fn(&mut LoadedArray, usize)) {
     let mut latencies = Vec::new();
     for geometry in [Geometry::STANDARD, Geometry::CACHE] {
         for load in LOADS {
             for first_slot in [0, 7, 10] {
-                let mut array = LoadedArray::start(geometry, load, first_slot as u64);
+                // As with full-size shards, a long gap takes many replies.
+                let mut array = LoadedArray::start(geometry, load, first_slot as u64, 1000);
                 array.run_for(Duration::from_millis(100));
                 inject_faults(&mut array, first_slot);
                 array.run_for(MAX_LATENCY * 2);
@@ -132,8 +153,8 @@ fn check_max_latency(inject_faults: impl Fn(&mut LoadedArray, usize)) {
             }
         }
     }
-    println!("{latencies:.1?}");
-    assert!(latencies.iter().all(|&latency| latency <= MAX_LATENCY), "{latencies:?}");
+    println!("{}: {latencies:.1?}", std::thread::current().name().unwrap_or_default());
+    assert!(latencies.iter().all(|&latency| latency <= max_latency), "{latencies:?}");
 }
 
 fn list_slots(first_slot: usize) -> [usize; 3] {
@@ -142,7 +163,7 @@ fn list_slots(first_slot: usize) -> [usize; 3] {
 
 #[test]
 fn no_call_waits_while_three_members_are_paused() {
-    check_max_latency(|array, first_slot| {
+    check_max_latency(MAX_LATENCY_WITHOUT_RETRY, |array, first_slot| {
         let paused = array.pause(list_slots(first_slot));
         array.run_for(Duration::from_secs(1));
         array.resume(paused);
@@ -151,7 +172,7 @@ fn no_call_waits_while_three_members_are_paused() {
 
 #[test]
 fn no_call_waits_long_when_three_members_resume_while_three_others_are_killed() {
-    check_max_latency(|array, first_slot| {
+    check_max_latency(MAX_LATENCY, |array, first_slot| {
         // The second pause begins as soon as the first joiners vote. A join's seal also ends a catch-up's wait.
         for (first_slot, restart_delay) in [(first_slot, MAX_LATENCY * 12), (first_slot + 6, Duration::ZERO)]
         {
@@ -168,7 +189,7 @@ fn no_call_waits_long_when_three_members_resume_while_three_others_are_killed() 
 
 #[test]
 fn no_call_waits_long_during_a_rolling_restart() {
-    check_max_latency(|array, first_slot| {
+    check_max_latency(MAX_LATENCY_WITHOUT_RETRY, |array, first_slot| {
         for slot in (first_slot..first_slot + 13).map(|slot| slot % 13) {
             let member = array.cluster.get_members(0)[slot];
             // Half of the members are killed, and half ask to leave.
@@ -181,4 +202,41 @@ fn no_call_waits_long_during_a_rolling_restart() {
             array.run_until_all_vote();
         }
     });
+}
+
+#[test]
+fn no_call_waits_long_when_three_members_are_killed() {
+    check_max_latency(MAX_LATENCY_WITHOUT_RETRY, |array, first_slot| {
+        list_slots(first_slot).into_iter().for_each(|slot| array.kill(slot));
+        array.run_for(Duration::from_millis(50));
+        list_slots(first_slot).into_iter().for_each(|slot| array.start_joiner(slot));
+        array.run_until_all_vote();
+    });
+}
+
+#[test]
+fn no_call_waits_long_during_a_rolling_upgrade() {
+    check_max_latency(MAX_LATENCY_WITHOUT_RETRY, |array, first_slot| {
+        (first_slot..first_slot + 13).for_each(|slot| assert_eq!(array.hand_over(slot % 13), 1));
+    });
+}
+
+/// The phases take 4.5 round trips with the level's catch-up, and the resend one more.
+#[test]
+fn a_handover_between_distant_hosts_takes_one_seal_and_decodes_no_spare() {
+    for geometry in [Geometry::STANDARD, Geometry::CACHE] {
+        for round_trip in [30, 100, 200].map(Duration::from_millis) {
+            let mut array = LoadedArray::start(geometry, (Duration::from_millis(5), 512), 0, 8000);
+            array.cluster.set_round_trip(round_trip);
+            array.run_for(Duration::from_secs(2));
+            let seal_count = array.hand_over(5);
+            array.run_for(round_trip * 4);
+            let members = array.cluster.get_members(0).into_iter();
+            let spare_count: u64 =
+                members.map(|node| array.cluster.get_status(node).counters.late_spares).sum();
+            println!("{round_trip:?}: {seal_count} seals, {spare_count} spares, {:?}", array.max_latency);
+            assert_eq!((seal_count, spare_count), (1, 0), "{round_trip:?}");
+            assert!(array.max_latency <= round_trip * 7, "{:?} at {round_trip:?}", array.max_latency);
+        }
+    }
 }

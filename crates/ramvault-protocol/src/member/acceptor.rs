@@ -1,6 +1,7 @@
 //! A voter's side of the Paxos instance that picks the next record.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Member;
 use crate::log_position::LogPosition;
@@ -20,6 +21,8 @@ pub(super) struct LevelRequest {
 pub(super) struct Acceptor {
     pub promised: Option<Ballot>,
     accepted: Option<(Ballot, Arc<Record>)>,
+    /// From the `Prepare` of the highest ballot.
+    round_trip: Option<(Ballot, Duration)>,
     pub sealed_since: Option<Timestamp>,
     /// Waits for catch-up to reach its `start`.
     pub level_request: Option<LevelRequest>,
@@ -56,7 +59,16 @@ impl Member {
         true
     }
 
-    pub(super) fn handle_prepare(&mut self, from: Slot, ballot: Ballot) {
+    /// Returns what the proposer of the promised ballot has announced, unless that is this member.
+    pub(super) fn get_promised_round_trip(&self) -> Duration {
+        let is_promised = |&(ballot, _): &(Ballot, _)| {
+            Some(ballot) == self.acceptor.promised && ballot.proposer != self.slot
+        };
+        self.acceptor.round_trip.filter(is_promised).map_or(Duration::ZERO, |(_, round_trip)| round_trip)
+    }
+
+    pub(super) fn handle_prepare(&mut self, from: Slot, ballot: Ballot, round_trip: Duration) {
+        self.acceptor.round_trip = self.acceptor.round_trip.max(Some((ballot, round_trip)));
         if self.promise(from, ballot) {
             let (accepted, is_damaged) = (self.acceptor.accepted.clone(), self.reduces_margin());
             let LogPosition { last, protected } = self.get_unforced_position();

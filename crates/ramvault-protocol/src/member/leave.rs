@@ -71,6 +71,11 @@ impl Member {
         self.reasons.leave.as_ref().is_some_and(|request| self.now < request.expiry_time)
     }
 
+    pub(super) fn expects_planned_seal(&self) -> bool {
+        self.has_current_leave_request()
+            || self.candidates.iter().any(|candidate| candidate.slot == self.slot)
+    }
+
     /// A handover needs no probe until a successor is ready.
     pub(super) fn has_leave_reason(&self) -> bool {
         self.may_vacate_slot()

@@ -469,9 +469,11 @@ impl Member {
                 self.record_peer_repair(from, &fetch.sectors);
                 self.handle_peer_fetch(from, &fetch)
             }
-            Body::MajorityPrepare { ballot } => self.handle_prepare(from, ballot),
+            Body::MajorityPrepare { ballot, round_trip } => self.handle_prepare(from, ballot, round_trip),
             // This joiner's repair may wait for a dead slot, whose replacement may wait for a forced level.
-            Body::Prepare { ballot } if self.has_copied_all_ranges() => self.handle_prepare(from, ballot),
+            Body::Prepare { ballot, round_trip } if self.has_copied_all_ranges() => {
+                self.handle_prepare(from, ballot, round_trip)
+            }
             Body::CatchUp { request_id, .. } if !self.is_voter() => {
                 self.send_to_slot(from, Body::FetchDeclined { request_id, progress: self.get_progress() })
             }
@@ -487,7 +489,7 @@ impl Member {
             Body::PartialCatchUp { request_id, after, until } => {
                 self.handle_partial_catch_up(from, request_id, after, until)
             }
-            Body::Prepare { ballot } => self.handle_prepare(from, ballot),
+            Body::Prepare { ballot, round_trip } => self.handle_prepare(from, ballot, round_trip),
             Body::Level { ballot, start, is_forced } => {
                 self.handle_level(from, acceptor::LevelRequest { ballot, start, is_forced, majority: None })
             }

@@ -58,7 +58,7 @@ impl ArrayWriter {
             self.round_trip.add_sample(self.now, ack.stamp);
         }
         if ack.stamp >= tally.acknowledged_stamp {
-            tally.acknowledged_stamp = ack.stamp;
+            (tally.acknowledged_stamp, tally.expects_seal) = (ack.stamp, ack.expects_seal);
             link.is_spare_memory_full = ack.is_spare_memory_full;
             link.header_coverage = ack.header_coverage;
         }

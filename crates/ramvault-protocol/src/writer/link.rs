@@ -18,6 +18,8 @@ pub(super) struct Tally {
     pub has_refused_attach: bool,
     /// Whether the member has answered `Sealed`. It then ignores entries until the next record.
     pub is_sealed: bool,
+    /// From its last acknowledgment.
+    pub expects_seal: bool,
     pub last: Version,
     pub protected: Version,
     pub applied: Version,

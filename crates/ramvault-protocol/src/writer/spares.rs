@@ -113,7 +113,8 @@ impl ArrayWriter {
         let timely_slots = self.select_slots(|link| self.is_responsive(link)).difference(self.lag.late_slots);
         let voters = timely_slots.difference(self.select_slots(|link| !link.is_voter));
         let holder_count = voters.len().saturating_sub(margin);
-        if self.is_stable_blocked() || voters.len() < self.geometry.write_quorum() {
+        let expects_seal = self.iter_links().any(|(_, link)| link.tally.expects_seal);
+        if expects_seal || self.is_stable_blocked() || voters.len() < self.geometry.write_quorum() {
             occupied_slots
         } else if margin == 0 && timely_slots == occupied_slots {
             SlotSet::default()

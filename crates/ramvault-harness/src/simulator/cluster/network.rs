@@ -7,7 +7,7 @@ use std::time::Duration;
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{Message, Timestamp};
 
-use super::NodeId;
+use super::{Cluster, NodeId};
 use crate::simulator::random::Random;
 
 macro_rules! define_message_kinds {
@@ -139,14 +139,23 @@ pub(super) struct Network {
     /// Each with the rule that holds it.
     pub held: Vec<(RuleId, Envelope)>,
     pub faults: NetworkFaults,
+    extra_latency: Duration,
+}
+
+impl Cluster {
+    /// Applies to every message that is sent from now on.
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.network.extra_latency = (round_trip / 2).saturating_sub(LATENCY);
+    }
 }
 
 impl Network {
     pub fn send(&mut self, now: Timestamp, envelope: Envelope, random: &mut Random) {
         let rates = self.faults.rates[envelope.get_kind() as usize];
+        let arrival_time = now + LATENCY + self.extra_latency;
         if random.draw_bool(rates.replay) {
             let delay = random.draw_logarithmic_duration(self.faults.max_delay);
-            self.schedule(now + LATENCY + delay, envelope.clone());
+            self.schedule(arrival_time + delay, envelope.clone());
         }
         if random.draw_bool(rates.drop) {
             return;
@@ -156,7 +165,7 @@ impl Network {
         } else {
             random.draw_duration(self.faults.jitter)
         };
-        self.schedule(now + LATENCY + delay, envelope);
+        self.schedule(arrival_time + delay, envelope);
     }
 
     pub fn schedule(&mut self, arrival_time: Timestamp, envelope: Envelope) {

@@ -12,8 +12,8 @@ use crate::script::*;
 
 const ROUND_TRIPS_MS: [u32; 4] = [30, 120, 250, 450];
 const TIMEOUT_MS: u32 = 60_000;
-/// Each preempted seal quadruples the time for the next one, from 40 ms to 2 s.
-const MAX_SEAL_COUNT: u64 = 7;
+/// The voters yield for the round trip that the proposer announces.
+const MAX_SEAL_COUNT: u64 = 1;
 
 /// Delays the messages of `distant`, and calls `send_request` every second as a host does, until `is_done`.
 #[track_caller]
