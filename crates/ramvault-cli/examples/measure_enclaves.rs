@@ -79,7 +79,12 @@ fn measure_idle_cores(client: &mut Client, arrays: &[Array]) -> Result<f64> {
         arrays
             .iter()
             .flat_map(|array| &array.enclaves)
-            .filter_map(|enclave| read_process_number(enclave.process.id(), "schedstat", ""))
+            .flat_map(|enclave| {
+                std::fs::read_dir(format!("/proc/{}/task", enclave.process.id())).into_iter().flatten()
+            })
+            .filter_map(|thread| {
+                read_process_number(thread.ok()?.file_name().to_str()?.parse().ok()?, "schedstat", "")
+            })
             .sum::<u64>()
     };
     client.run_idle(10)?;

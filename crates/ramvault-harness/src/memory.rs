@@ -32,17 +32,17 @@ pub struct EnclaveMemory {
 impl EnclaveMemory {
     /// Fails with `PermissionDenied` without `CAP_SYS_PTRACE`, and with `NotFound` before the enclave has a table.
     pub fn open(pid: u32, geometry: Geometry) -> io::Result<Self> {
-        let file = OpenOptions::new().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
         // The table is the only writable mapping that is excluded from core dumps.
         let table = list_writable_mappings(pid)?.into_iter().find(|mapping| mapping.has_flag("dd"));
         let table = table
             .ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, format!("pid {pid} has no table")))?;
-        Ok(Self {
-            pid,
-            file,
-            table_address: table.addresses.start,
-            cell_bytes: CellLayout::get_cell_bytes(geometry),
-        })
+        Self::open_table(pid, geometry, table.addresses.start)
+    }
+
+    /// Like `open`, for one of an enclave's tables. `table_address` is in its member's status.
+    pub fn open_table(pid: u32, geometry: Geometry, table_address: u64) -> io::Result<Self> {
+        let file = OpenOptions::new().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
+        Ok(Self { pid, file, table_address, cell_bytes: CellLayout::get_cell_bytes(geometry) })
     }
 
     /// Returns the header and the shard; see [`CellLayout`]. `index` must be below the array's `sector_count`.

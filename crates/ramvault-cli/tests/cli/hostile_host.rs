@@ -12,3 +12,4 @@ mod loss;
 mod membership;
 mod orphans;
 mod search;
+mod shared_enclaves;

@@ -1,0 +1,97 @@
+//! Scans of an enclave that continues after one of its members has ended.
+
+use aws_lc_rs::agreement::{PrivateKey, X25519};
+use ramvault_protocol::{SectorIndex, SlotSet};
+
+use super::super::search::{create_searcher, encode_shards, has_match, read_stripe};
+use super::*;
+use crate::support::{Signal, send_signal};
+
+const SECTOR_COUNT: u32 = 32;
+
+/// Returns every shard of a home, the spares included.
+fn compute_shards(group: &mut Group, genesis: &Genesis) -> Option<Vec<Vec<u8>>> {
+    let founders = group.enclaves.iter_mut().zip(&genesis.founders).take(10);
+    let memories = founders.map(|(enclave, founder)| enclave.open_memory(founder.key, genesis.geometry));
+    let memories: Vec<_> = memories.collect::<Option<_>>()?;
+    let read_shards = |index| {
+        let read = || read_stripe(genesis.geometry, &memories, SectorIndex(index));
+        wait_until("the write is in the tables", || read().is_some());
+        encode_shards(genesis.geometry, &read().unwrap().1)
+    };
+    Some((0..SECTOR_COUNT).flat_map(read_shards).collect())
+}
+
+fn dump_memory(enclave: &SharedEnclave, memory: &EnclaveMemory) -> Vec<Vec<u8>> {
+    send_signal(enclave.process.id(), Signal::STOP);
+    // A thread can still remove a mapping until the signal is delivered.
+    let mappings = ramvault_harness::chaos::retry_until_ok(TIMEOUT, || Ok(memory.dump_writable_memory()?));
+    send_signal(enclave.process.id(), Signal::CONT);
+    mappings.unwrap()
+}
+
+#[test]
+fn a_member_that_ends_leaves_no_shard_in_its_enclave() {
+    for (lane_count, cause) in [(1, EndCause::Requested), (2, EndCause::Retired)] {
+        let mut group = Group::start(lane_count);
+        let credentials = [(); 2].map(|()| group.create_volume(1, SECTOR_COUNT.into()));
+        let volumes = credentials.each_ref().map(|credential| group.attach_volume(credential));
+        volumes.iter().for_each(|volume| write_sectors(volume, 0..SECTOR_COUNT.into(), 1));
+        let [genesis, other_genesis] = credentials.each_ref().map(|credential| &credential.homes()[0]);
+        let Some(shards) = compute_shards(&mut group, genesis) else { return };
+        let other_shards = compute_shards(&mut group, other_genesis).unwrap();
+        // A refill and the reads move shards through every buffer of slot 0.
+        group.enclaves[1].end_member(genesis.founders[1].key);
+        let joiner_key = group.start_joiner(genesis, 1);
+        group.wait_for_voter(1, joiner_key);
+        assert_sectors(&volumes[0], 0..SECTOR_COUNT.into(), 1);
+
+        let (enclave, key) = (&mut group.enclaves[0], genesis.founders[0].key);
+        let (memory, searcher) =
+            (enclave.open_memory(key, genesis.geometry).unwrap(), create_searcher(&shards));
+        assert!(has_match(&searcher, &dump_memory(enclave, &memory)));
+        wait_until("the member stops", || {
+            let request = MemberRequest::Leave { margin: 0, companions: SlotSet::default() };
+            let request = if cause == EndCause::Retired {
+                Request::ForMember { key, request }
+            } else {
+                Request::EndMember(key)
+            };
+            enclave.send_request(request).is_err() || cause == EndCause::Requested
+        });
+        assert_eq!(enclave.wait_for_end(key), cause);
+        let mappings = dump_memory(enclave, &memory);
+        assert!(!has_match(&searcher, &mappings), "a shard has outlasted its member: {cause:?}");
+        assert!(has_match(&create_searcher(&other_shards), &mappings));
+        volumes.iter().for_each(|volume| assert_sectors(volume, 0..SECTOR_COUNT.into(), 1));
+    }
+}
+
+/// Tries each run of 32 bytes that looks random.
+fn has_secret_key(mappings: &[Vec<u8>], key: NodeKey) -> bool {
+    let count_distinct = |bytes: &[u8]| std::collections::BTreeSet::from_iter(bytes).len();
+    let windows = mappings.iter().flat_map(|bytes| bytes.windows(32));
+    let windows = windows.filter(|bytes| bytes.iter().filter(|byte| **byte == 0).count() < 5);
+    let candidates =
+        std::collections::HashSet::<&[u8]>::from_iter(windows.filter(|bytes| count_distinct(bytes) > 22));
+    candidates.into_iter().any(|bytes| {
+        PrivateKey::from_private_key(&X25519, bytes).unwrap().compute_public_key().unwrap().as_ref() == key.0
+    })
+}
+
+#[test]
+fn a_member_that_ends_leaves_no_secret_key_in_its_enclave() {
+    let mut group = Group { enclaves: (0..5).map(|_| SharedEnclave::start(1)).collect() };
+    let keys = group.create_members();
+    let genesis = KEYS.create_genesis(Geometry::new(4, 1, 32).unwrap(), 8, &keys);
+    group.assign_founders(&genesis);
+    let enclave = &mut group.enclaves[0];
+    wait_until("the peers connect", || enclave.get_status(keys[0]).peers.connected.iter().count() == 4);
+    let Some(memory) = enclave.open_memory(keys[0], genesis.geometry) else { return };
+    let unused_key = enclave.create_member();
+    assert!(has_secret_key(&dump_memory(enclave, &memory), unused_key));
+    for key in [keys[0], unused_key] {
+        enclave.end_member(key);
+        assert!(!has_secret_key(&dump_memory(enclave, &memory), key));
+    }
+}
