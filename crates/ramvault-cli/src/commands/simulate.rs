@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use anyhow::{Context, bail};
 use clap::ValueEnum;
-use ramvault_harness::simulator::{FaultLimit, Level, RunOptions, SweepOptions, SweepReport, run_sweep};
+use ramvault_harness::simulator::{
+    FaultLimit, Level, RunOptions, SweepOptions, SweepReport, run_host_seed, run_seed, run_sweep_with,
+};
 
 use crate::progress::create_progress_bar;
 
@@ -34,6 +36,9 @@ pub struct Arguments {
     /// Run only this fault limit [default: each seed draws one]
     #[arg(long, ignore_case = true)]
     limit: Option<FaultLimit>,
+    /// Simulate the hosts' control plane over machines, instead of the arrays under a hostile host
+    #[arg(long, conflicts_with_all = ["level", "limit"])]
+    hosts: bool,
     /// Number of threads [default: one per core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -72,7 +77,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         std::panic::set_hook(Box::new(|_| {}));
     }
     let start = Instant::now();
-    let report = run_sweep(&options, || progress_bar.iter().for_each(|bar| bar.inc(1)));
+    let simulation = if arguments.hosts { run_host_seed } else { run_seed };
+    let report = run_sweep_with(simulation, &options, || progress_bar.iter().for_each(|bar| bar.inc(1)));
     drop((progress_bar, std::panic::take_hook()));
 
     let mut output = std::io::stdout().lock();
@@ -99,6 +105,7 @@ fn check_report(arguments: &Arguments, report: &SweepReport) -> anyhow::Result<(
             .into_iter()
             .chain(limit)
             .map(|(name, value)| format!(" --{name} {}", value.get_name()))
+            .chain(arguments.hosts.then(|| " --hosts".to_owned()))
             .collect();
         bail!(
             "an invariant was violated; reproduce it with: ramvault simulate --seed {}{restrictions} --trace",

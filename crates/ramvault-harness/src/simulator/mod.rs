@@ -5,6 +5,7 @@
 mod adversary;
 mod cluster;
 mod coverage;
+mod hosts;
 mod oracle;
 mod random;
 mod run;
@@ -16,6 +17,7 @@ pub use self::cluster::{
     Cluster, ClusterConfig, Corruption, Envelope, FIRST_RELEASE, MessageKind, NodeId, ReadValue, RuleId,
 };
 pub use self::coverage::Coverage;
+pub use self::hosts::run_host_seed;
 pub use self::run::{RunOptions, run_seed};
 pub use self::scenario::{FaultLimit, Level};
-pub use self::sweep::{Failure, SweepOptions, SweepReport, run_sweep};
+pub use self::sweep::{Failure, SweepOptions, SweepReport, run_sweep, run_sweep_with};

@@ -36,6 +36,15 @@ pub struct SweepOptions {
 
 /// Calls `report_progress` after each seed.
 pub fn run_sweep(options: &SweepOptions, report_progress: impl Fn() + Sync) -> SweepReport {
+    run_sweep_with(run_seed, options, report_progress)
+}
+
+/// Like [`run_sweep`], for another simulation, such as `run_host_seed`.
+pub fn run_sweep_with(
+    run_seed: fn(u64, RunOptions) -> Coverage,
+    options: &SweepOptions,
+    report_progress: impl Fn() + Sync,
+) -> SweepReport {
     let next_offset = AtomicU64::new(0);
     let report = Mutex::new(SweepReport::default());
     let take_seed = || {

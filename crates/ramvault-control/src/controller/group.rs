@@ -1,0 +1,123 @@
+//! One round's decisions for one placement group.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ramvault_protocol::Timestamp;
+
+use super::array_view::{ArrayView, Holder};
+use super::{HostView, SlotTimer, Timers};
+use crate::{Group, Location, MESSAGE_LIFETIME, SlotId, Stage, StandbyOrder};
+
+pub(super) struct GroupRound<'a> {
+    pub group: &'a Group,
+    pub hosts: &'a BTreeMap<String, HostView>,
+    pub grace_period: Duration,
+    pub now: Timestamp,
+}
+
+/// Each order has the host that receives it.
+#[derive(Default)]
+pub(super) struct Decisions<'a> {
+    pub standbys: Vec<(&'a str, SlotId, StandbyOrder)>,
+    pub surveys: Vec<(&'a str, SlotId)>,
+    pub repair_count: usize,
+}
+
+impl<'a> GroupRound<'a> {
+    pub fn decide_orders(&self, timers: &mut Timers) -> Decisions<'a> {
+        let (mut decisions, mut due_slots) = (Decisions::default(), BTreeSet::new());
+        let mut occupants =
+            Vec::from_iter(self.group.standbys.iter().map(|standby| self.find_occupant(standby)));
+        for &array in &self.group.arrays {
+            let view = ArrayView::new(self, array, timers);
+            let (has_quorum, mut needs_ranges) = (view.has_quorum(), false);
+            for (id, holders) in array.iter_slots().zip(&view.holders) {
+                let timer = timers.slots.entry(id).or_insert_with(|| SlotTimer::new(self.now));
+                let survey_result = view.find_survey_result(id);
+                let is_alive = survey_result == Some(true);
+                timer.record_round(self.now, holders, is_alive || !has_quorum);
+                for (index, holder) in holders.iter().enumerate().filter(|(_, holder)| holder.is_standby) {
+                    let order = choose_standby_order(holders, index, is_alive, timer.may_return(self.now));
+                    decisions.standbys.push((holder.host, id, order));
+                }
+
+                // A silent daemon's enclaves usually still serve, so the survey ends before the grace period.
+                let due_time =
+                    timer.get_due_time(self.grace_period).filter(|&time| time <= self.now + MESSAGE_LIFETIME);
+                let has_candidate = holders.iter().any(|holder| holder.is_standby && !is_member(holder));
+                if due_time.is_some() || has_candidate {
+                    let hosts = view.list_survey_hosts(id);
+                    let index = timer.choose_survey_host(self.now, hosts.len(), survey_result.is_some());
+                    decisions.surveys.extend(index.map(|index| (hosts[index], id)));
+                    let is_silent = survey_result.is_some() || hosts.is_empty();
+                    due_slots.extend(
+                        due_time.filter(|&time| time <= self.now && is_silent).map(|time| (time, id)),
+                    );
+                } else {
+                    timer.end_survey();
+                }
+                needs_ranges |=
+                    holders.iter().any(|holder| matches!(holder.stage, Stage::Filling | Stage::Refilling))
+                        || (due_time.is_some() && !self.list_eligible_standbys(id, &occupants).is_empty());
+            }
+            decisions.repair_count += usize::from(needs_ranges);
+        }
+
+        // The longest outage first, so that a later one takes no standby whose order is under way.
+        for (_, id) in due_slots {
+            let indexes = self.list_eligible_standbys(id, &occupants);
+            let timer = timers.slots.get_mut(&id).expect("the loop above has created it");
+            if let Some(choice) = timer.start.choose_receiver(self.now, indexes.len()) {
+                let standby = &self.group.standbys[indexes[choice]];
+                occupants[indexes[choice]] = Some(id.slot);
+                decisions.standbys.push((&standby.host, id, StandbyOrder::Start(standby.address)));
+            }
+        }
+        decisions
+    }
+
+    /// Returns the slot whose members or candidates run at `standby`.
+    fn find_occupant(&self, standby: &Location) -> Option<u8> {
+        let mut activities = self.hosts.get(&standby.host)?.slots.values();
+        activities.find(|activity| activity.port == standby.address.port()).map(|activity| activity.id.slot)
+    }
+
+    /// Returns the indexes of the standbys that can take `id`. Those that have its slot in other arrays come first, so
+    /// that the slot stays one enclave.
+    fn list_eligible_standbys(&self, id: SlotId, occupants: &[Option<u8>]) -> Vec<usize> {
+        let is_eligible = |&index: &usize| {
+            let host = &self.group.standbys[index].host;
+            occupants[index].is_none_or(|slot| slot == id.slot)
+                && *host != self.group.slots[usize::from(id.slot)].host
+                && self.hosts.get(host).is_some_and(|view| !view.is_drained && !view.slots.contains_key(&id))
+        };
+        let mut indexes = Vec::from_iter((0..occupants.len()).filter(is_eligible));
+        indexes.sort_by_key(|&index| occupants[index].is_none());
+        indexes
+    }
+}
+
+fn is_member(holder: &Holder) -> bool {
+    holder.activity.get_responsive_stage().is_member()
+}
+
+/// `is_alive` tells that the slot's member has answered a peer.
+fn choose_standby_order(holders: &[Holder], index: usize, is_alive: bool, may_return: bool) -> StandbyOrder {
+    // A fill without progress continues beside the next standby, because the cause may be in the array.
+    let cannot_fill = holders[index].activity.get_responsive_stage() == Stage::Stalled;
+    let has_rival = holders.iter().enumerate().any(|(other_index, other)| {
+        // A new candidate counts as filling until it learns that the voters refuse it. Two such would cancel each other
+        // in turn, and no third standby would start.
+        let has_ranges = other.stage == Stage::Ready
+            || other.activity.fill_progress.is_some_and(|fill| fill.range_count > 0);
+        // The slot's own host may fail again before its enclave has filled, so both continue.
+        let is_ahead = (other.is_standby && other_index < index) || (cannot_fill && has_ranges);
+        other.stage.is_member() || (is_ahead && other.stage > Stage::Stalled)
+    });
+    match is_member(&holders[index]) {
+        true if may_return => StandbyOrder::Return,
+        false if is_alive || has_rival => StandbyOrder::Cancel,
+        _ => StandbyOrder::Keep,
+    }
+}
