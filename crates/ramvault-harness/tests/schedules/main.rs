@@ -30,6 +30,7 @@ mod retired_release;
 mod returned_host;
 mod script;
 mod scripted_signer;
+mod service;
 mod signers;
 mod slow_links;
 mod slow_refill;
