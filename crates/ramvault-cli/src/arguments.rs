@@ -99,3 +99,21 @@ impl AttachArguments {
         }
     }
 }
+
+/// The limits of a command that replaces members.
+#[derive(clap::Args)]
+pub struct ReplacementArguments {
+    /// Further losses that every array must survive while a member is out [default: its largest failure domain]
+    #[arg(long, value_name = "N")]
+    pub margin: Option<u8>,
+
+    /// Stop if no member can be replaced for this long
+    #[arg(long, value_name = "N", default_value_t = 1800)]
+    timeout_seconds: u32,
+}
+
+impl ReplacementArguments {
+    pub fn get_timeout(&self) -> std::time::Duration {
+        std::time::Duration::from_secs(self.timeout_seconds.into())
+    }
+}

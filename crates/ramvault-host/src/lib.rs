@@ -35,8 +35,8 @@ mod volume_identity;
 pub use affinity::{CpuAffinity, SignerCpus};
 pub use builds::{Build, find_enclave_binary};
 pub use cluster::{
-    ArrayRecovery, Cluster, ConversionOptions, DeadMember, MoveOptions, Progress, RecoveryPlan,
-    RotationReport, StandbyOptions, UpgradeOptions, VolumeOptions,
+    ArrayRecovery, Cluster, ConversionOptions, DeadMember, MoveOptions, PlannedMove, Progress,
+    RebalanceOptions, RecoveryPlan, RotationReport, StandbyOptions, UpgradeOptions, VolumeOptions,
 };
 pub use control::ValueSignature;
 pub use deployment::{Deployment, HostConfig};

@@ -2,6 +2,7 @@
 
 mod conversion;
 mod groups;
+mod rebalance;
 #[cfg(test)]
 mod tests;
 
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) use conversion::{ConversionStep, CurrentArray, choose_conversion_step, plan_conversion};
 pub use groups::DEFAULT_ENCLAVE_LIMIT;
 pub(crate) use groups::{ArrayShape, GroupingPolicy, VolumePlan, plan_volume};
+pub(crate) use rebalance::{PlacedEnclave, plan_rebalance};
 
 /// A host and what it can still take.
 #[derive(Clone, Debug)]

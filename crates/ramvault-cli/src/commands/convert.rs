@@ -1,11 +1,10 @@
 //! `ramvault convert`.
 
 use std::num::NonZeroUsize;
-use std::time::Duration;
 
 use ramvault_host::ConversionOptions;
 
-use crate::arguments::ClusterArguments;
+use crate::arguments::{ClusterArguments, ReplacementArguments};
 use crate::output::format_count;
 use crate::progress::create_step_reporter;
 use crate::status_view::format_standby_warning;
@@ -19,21 +18,16 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     members_per_enclave: Option<NonZeroUsize>,
 
-    /// Further losses that every array must survive while a member is out [default: its largest failure domain]
-    #[arg(long, value_name = "N")]
-    margin: Option<u8>,
-
-    /// Stop if no member can be replaced for this long
-    #[arg(long, value_name = "N", default_value_t = 1800)]
-    timeout_seconds: u32,
+    #[command(flatten)]
+    replacement: ReplacementArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = arguments.cluster.open()?;
     let options = ConversionOptions {
         members_per_enclave: arguments.members_per_enclave,
-        margin: arguments.margin,
-        timeout: Duration::from_secs(arguments.timeout_seconds.into()),
+        margin: arguments.replacement.margin,
+        timeout: arguments.replacement.get_timeout(),
     };
     let moved_count = cluster.convert_volume(&options, &create_step_reporter())?;
     println!(

@@ -17,6 +17,7 @@ mod list_lost;
 mod migrate;
 mod move_slots;
 mod nbd;
+mod rebalance;
 mod recover;
 mod restart_host;
 mod rotate_key;
@@ -61,6 +62,8 @@ pub enum Command {
     Create(create::Arguments),
     /// Move the slots of a dead or retiring host
     Move(move_slots::Arguments),
+    /// Move enclaves from the fullest hosts to the emptiest, such as new ones
+    Rebalance(rebalance::Arguments),
     /// Give up dead members whose replacements cannot finish filling
     DeclareDead(declare_dead::Arguments),
     /// Let arrays that have lost 4 to 6 members serve again, without the sectors that needed those
@@ -108,6 +111,7 @@ impl Command {
             Self::Host(arguments) => host::run(arguments),
             Self::Create(arguments) => create::run(arguments),
             Self::Move(arguments) => move_slots::run(arguments),
+            Self::Rebalance(arguments) => rebalance::run(arguments),
             Self::DeclareDead(arguments) => declare_dead::run(arguments),
             Self::Recover(arguments) => recover::run(arguments),
             Self::AssignStandbys(arguments) => assign_standbys::run(arguments),

@@ -1,11 +1,9 @@
 //! `ramvault move`.
 
-use std::time::Duration;
+use ramvault_host::{MoveOptions, PlannedMove};
 
-use ramvault_host::MoveOptions;
-
-use crate::arguments::ClusterArguments;
-use crate::output::format_count;
+use crate::arguments::{ClusterArguments, ReplacementArguments};
+use crate::output::{format_count, write_output};
 use crate::progress::create_step_reporter;
 use crate::status_view::format_standby_warning;
 
@@ -26,27 +24,47 @@ pub struct Arguments {
     #[arg(long)]
     dead: bool,
 
-    /// Further losses that every array must survive while a member is out [default: its largest failure domain]
-    #[arg(long, value_name = "N")]
-    margin: Option<u8>,
+    /// Print the moves, and change nothing
+    #[arg(long)]
+    dry_run: bool,
 
-    /// Stop if no member can be replaced for this long
-    #[arg(long, value_name = "N", default_value_t = 1800)]
-    timeout_seconds: u32,
+    #[command(flatten)]
+    replacement: ReplacementArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = arguments.cluster.open()?;
-    let timeout = Duration::from_secs(arguments.timeout_seconds.into());
+    let timeout = arguments.replacement.get_timeout();
     let options = MoveOptions {
         source: arguments.from,
         targets: arguments.to,
         is_dead: arguments.dead,
-        margin: arguments.margin,
+        margin: arguments.replacement.margin,
         timeout,
     };
+    if arguments.dry_run {
+        return print_plan(&cluster.plan_move(&options)?);
+    }
     let moved_count = cluster.move_slots(&options, &create_step_reporter())?;
     println!("moved {}; host {} holds none", format_count(moved_count, "slot"), options.source);
     format_standby_warning(&cluster.get_status()).inspect(|warning| eprintln!("{warning}"));
     Ok(())
+}
+
+pub(super) fn format_totals(moves: &[PlannedMove]) -> String {
+    format!(
+        "{} in {}, with up to {} MiB",
+        format_count(moves.iter().map(|planned| planned.slots.len()).sum(), "slot"),
+        format_count(moves.len(), "enclave"),
+        moves.iter().map(|planned| planned.table_bytes).sum::<u64>().div_ceil(1 << 20)
+    )
+}
+
+pub(super) fn print_plan(moves: &[PlannedMove]) -> anyhow::Result<()> {
+    let format_move = |PlannedMove { slots, source, target, .. }: &PlannedMove| {
+        let arrays = Vec::from_iter(slots.iter().map(|id| id.array));
+        format!("{source} -> {target}: slot {} of arrays {arrays:?}\n", slots[0].slot)
+    };
+    let lines = String::from_iter(moves.iter().map(format_move));
+    write_output(format!("{lines}would move {}\n", format_totals(moves)).as_bytes()).map(drop)
 }

@@ -1,11 +1,10 @@
 //! `ramvault upgrade`.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use ramvault_host::{Build, UpgradeOptions};
 
-use crate::arguments::ClusterArguments;
+use crate::arguments::{ClusterArguments, ReplacementArguments};
 use crate::output::format_count;
 use crate::progress::create_step_reporter;
 
@@ -21,20 +20,18 @@ pub struct Arguments {
     #[arg(long)]
     keep_min_release: bool,
 
-    /// Further losses that every array must survive while a member is out [default: its largest failure domain]
-    #[arg(long, value_name = "N")]
-    margin: Option<u8>,
-
-    /// Stop if no member can be replaced for this long
-    #[arg(long, value_name = "N", default_value_t = 1800)]
-    timeout_seconds: u32,
+    #[command(flatten)]
+    replacement: ReplacementArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (cluster, build) = (arguments.cluster.open()?, Build::load(&arguments.binary)?);
-    let timeout = Duration::from_secs(arguments.timeout_seconds.into());
-    let options =
-        UpgradeOptions { keep_min_release: arguments.keep_min_release, margin: arguments.margin, timeout };
+    let timeout = arguments.replacement.get_timeout();
+    let options = UpgradeOptions {
+        keep_min_release: arguments.keep_min_release,
+        margin: arguments.replacement.margin,
+        timeout,
+    };
     let replaced_count = cluster.upgrade(&build, &options, &create_step_reporter())?;
     let status = cluster.get_status();
     let stopped: Vec<_> = status

@@ -21,6 +21,7 @@ mod monitoring;
 mod nbd;
 mod operations_chaos;
 mod planned_work;
+mod rebalance;
 mod recovery;
 mod signer_memory;
 mod standby;

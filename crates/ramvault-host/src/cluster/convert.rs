@@ -8,13 +8,13 @@ use anyhow::{Context, Result, bail, ensure};
 use ramvault_protocol::MemoryPlan;
 
 use super::capacity::{compute_member_bytes, describe_empty_host, describe_target};
-use super::replace::Replacement;
-use super::{Cluster, Progress, is_drained, is_reachable};
+use super::rounds::{Destination, check_slot_hosts};
+use super::{Cluster, Progress, is_reachable};
 use crate::placement::{
     ArrayShape, Candidate, ConversionStep, CurrentArray, Planner, VolumePlan, choose_conversion_step,
     plan_conversion,
 };
-use crate::{ClusterStatus, HostConfig, Layout, SlotId};
+use crate::{ClusterStatus, Layout, SlotId};
 
 pub struct ConversionOptions {
     /// As in [`super::VolumeOptions`].
@@ -23,14 +23,6 @@ pub struct ConversionOptions {
     pub margin: Option<u8>,
     /// The longest wait for one member to become a voter.
     pub timeout: Duration,
-}
-
-/// Where a slot goes in one round.
-enum Destination {
-    /// The enclave of this slot of its group's leader.
-    Leader(SlotId),
-    /// A new enclave on this host.
-    Host(String),
 }
 
 /// Returns each slot that is not yet in its group's enclave, with a slot that is.
@@ -51,14 +43,9 @@ fn list_pending_slots(layout: &Layout, plan: &VolumePlan) -> BTreeMap<SlotId, Sl
 
 /// Fails unless every member and signer can use a shared enclave, and every slot runs on its own host.
 fn check_preconditions(layout: &Layout, status: &ClusterStatus) -> Result<()> {
+    check_slot_hosts(layout, status)?;
     for (id, planned) in layout.iter_members() {
-        let (member, host) = (status.get_member(id), &planned.host);
-        ensure!(is_reachable(status, host), "host {host} is unreachable; see `ramvault status`");
-        ensure!(!is_drained(status, host), "host {host} is drained; see `ramvault restart-host --undrain`");
-        ensure!(
-            status.arrays[id.array].find_standby(member).is_none(),
-            "{id} runs on a standby; run the command again when it has returned to host {host}"
-        );
+        let member = status.get_member(id);
         ensure!(
             planned.certificate == layout.arrays[0].members[0].certificate
                 && (member.report.supports_majority_seal || !member.has_answered() || member.report.is_blank),
@@ -95,9 +82,9 @@ impl Cluster {
         self.assign_spare_addresses(&status)?;
 
         // The first round moves nothing, and waits for the last successors of an interrupted conversion.
-        let mut destinations = BTreeMap::new();
+        let (mut generation, mut destinations) = (self.get_layout().generation, BTreeMap::new());
         loop {
-            self.run_conversion_round(&destinations, options)?;
+            self.run_round(generation, &destinations, options.margin, options.timeout)?;
             let (status, layout) = (self.get_status(), self.get_layout());
             let pending = list_pending_slots(&layout, &plan);
             progress(
@@ -113,13 +100,9 @@ impl Cluster {
                 return self.refresh_standbys(None, None).map(|()| slots.len());
             }
             check_preconditions(&layout, &status)?;
-            destinations = self.plan_conversion_round(&layout, &status, &pending)?;
+            (generation, destinations) =
+                (layout.generation, self.plan_conversion_round(&layout, &status, &pending)?);
         }
-    }
-
-    fn iter_available_hosts(&self, status: &ClusterStatus) -> impl Iterator<Item = &HostConfig> {
-        let hosts = self.deployment().hosts.iter();
-        hosts.filter(|host| is_reachable(status, &host.name) && !is_drained(status, &host.name))
     }
 
     fn plan_groups(
@@ -182,7 +165,7 @@ impl Cluster {
                     let hosts = planner.candidates.iter_mut().filter(|host| is_target(host, slot));
                     hosts.for_each(|host| host.free_bytes -= bytes);
                     let id = SlotId { array, slot };
-                    destinations.insert(id, Destination::Leader(pending[&id]));
+                    destinations.insert(id, Destination::Enclave(pending[&id]));
                 }
                 Some(ConversionStep::Vacate(slot)) => {
                     let destination =
@@ -201,39 +184,5 @@ impl Cluster {
             );
         }
         Ok(destinations)
-    }
-
-    /// Returns when every member of the volume has settled.
-    fn run_conversion_round(
-        &self,
-        destinations: &BTreeMap<SlotId, Destination>,
-        options: &ConversionOptions,
-    ) -> Result<()> {
-        let replacement = Replacement {
-            slots: &Vec::from_iter(destinations.keys().copied()),
-            margin: options.margin,
-            release: None,
-            timeout: options.timeout,
-            is_awaited: &|_| true,
-        };
-        self.replace_members(
-            self.get_layout().generation,
-            replacement,
-            &|_, _, _| (),
-            |layout, slots, status| {
-                for &id in slots {
-                    let (host, address) = match &destinations[&id] {
-                        Destination::Leader(leader) => {
-                            (layout.get_member(*leader).host.clone(), layout.get_member(*leader).address)
-                        }
-                        Destination::Host(host) => (host.clone(), self.reserve_enclave(status, &[id], host)?),
-                    };
-                    let member = layout.get_member_mut(id);
-                    (member.host, member.address) = (host, address);
-                    member.abandoned_join_segment = status.arrays[id.array].find_join_segment(id.slot);
-                }
-                Ok(())
-            },
-        )
     }
 }

@@ -17,8 +17,8 @@ use crate::control::{HostReport, Request};
 use crate::placement::{Location, Planner, merge_siblings};
 use crate::status::Presence;
 use crate::{
-    ArrayState, ArrayStatus, ClusterStatus, HostConfig, Layout, MemberLayout, MemberState, SlotHosts, SlotId,
-    SlotStatus,
+    ArrayLayout, ArrayState, ArrayStatus, ClusterStatus, HostConfig, Layout, MemberLayout, MemberState,
+    SlotHosts, SlotId, SlotStatus,
 };
 
 pub struct MoveOptions {
@@ -37,6 +37,31 @@ pub struct MoveOptions {
 pub(super) struct Target {
     pub slots: Vec<SlotId>,
     pub host: String,
+}
+
+/// The move of one enclave.
+pub struct PlannedMove {
+    pub slots: Vec<SlotId>,
+    pub source: String,
+    pub target: String,
+    /// The size of its tables, which bounds the data that is copied.
+    pub table_bytes: u64,
+}
+
+impl PlannedMove {
+    pub(super) fn list_all(layout: &Layout, targets: &[Target]) -> Vec<Self> {
+        let get_table_bytes = |id: &SlotId| {
+            let ArrayLayout { genesis, member_config, .. } = &layout.arrays[id.array];
+            MemoryPlan::new(genesis.geometry, genesis.sector_count, member_config).table_bytes
+        };
+        let describe_move = |Target { slots, host }: &Target| Self {
+            slots: slots.clone(),
+            source: layout.get_member(slots[0]).host.clone(),
+            target: host.clone(),
+            table_bytes: slots.iter().map(get_table_bytes).sum(),
+        };
+        targets.iter().map(describe_move).collect()
+    }
 }
 
 /// The unused targets of a move. Each group takes its own in the order of their placement, whichever enclave moves
@@ -70,25 +95,8 @@ impl Cluster {
         let _lock = self.hosts.lock_directory()?;
         let source = options.source.to_lowercase();
         let (status, layout) = (self.settle_source(&source)?, self.get_layout());
-        let slots = self.list_source_slots(&layout, &status, &source)?;
-        if slots.is_empty() {
-            self.deployment().get_host(&source)?;
-            // The daemon of a renamed host does not find the members of its previous name.
-            is_reachable(&status, &source).then(|| self.check_member_hosts(&status)).transpose()?;
-        }
-        // A silent source does not report the slots on its standbys.
-        let may_have_occupant = layout.iter_members().any(|(id, member)| {
-            may_vote_on_host(&status, id, &source)
-                && !status.arrays[id.array].lists_abandoned_member(id.slot, member)
-        });
-        let has_standby = layout.iter_standbys().any(|(_, standby)| standby.host == source);
-        if !slots.is_empty() || ((may_have_occupant || has_standby) && !is_reachable(&status, &source)) {
-            check_source(&status, &source, options.is_dead)?;
-        }
-        let targets = self.place_enclaves(&layout, &status, &source, &slots, &options.targets)?;
-        if !options.is_dead {
-            self.check_move_margins(&layout, &status, &targets, options.margin)?;
-        }
+        let targets = self.choose_move_targets(&layout, &status, &source, options)?;
+        let slots = Vec::from_iter(targets.iter().flat_map(|target| target.slots.clone()));
         let mut queue = TargetQueue::new(&targets, &status);
         // A slot that stays on its standby needs no new port.
         let count_new_enclaves =
@@ -172,6 +180,42 @@ impl Cluster {
         Ok(slots.len())
     }
 
+    /// Returns what [`Self::move_slots`] would move. It changes nothing.
+    pub fn plan_move(&self, options: &MoveOptions) -> Result<Vec<PlannedMove>> {
+        let (status, layout) = (self.get_status(), self.get_layout());
+        let targets = self.choose_move_targets(&layout, &status, &options.source.to_lowercase(), options)?;
+        Ok(PlannedMove::list_all(&layout, &targets))
+    }
+
+    fn choose_move_targets(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        source: &str,
+        options: &MoveOptions,
+    ) -> Result<Vec<Target>> {
+        let slots = self.list_source_slots(layout, status, source)?;
+        if slots.is_empty() {
+            self.deployment().get_host(source)?;
+            // The daemon of a renamed host does not find the members of its previous name.
+            is_reachable(status, source).then(|| self.check_member_hosts(status)).transpose()?;
+        }
+        // A silent source does not report the slots on its standbys.
+        let may_have_occupant = layout.iter_members().any(|(id, member)| {
+            may_vote_on_host(status, id, source)
+                && !status.arrays[id.array].lists_abandoned_member(id.slot, member)
+        });
+        let has_standby = layout.iter_standbys().any(|(_, standby)| standby.host == source);
+        if !slots.is_empty() || ((may_have_occupant || has_standby) && !is_reachable(status, source)) {
+            check_source(status, source, options.is_dead)?;
+        }
+        let targets = self.place_enclaves(layout, status, source, &slots, &options.targets)?;
+        if !options.is_dead {
+            self.check_move_margins(layout, status, &targets, options.margin)?;
+        }
+        Ok(targets)
+    }
+
     /// Returns the address at which `host_name` will run `slots`: that of a standby if one of them runs there.
     pub(super) fn reserve_enclave(
         &self,
@@ -243,7 +287,7 @@ impl Cluster {
     }
 
     /// Follows the order of `replace_members`, in which members that are down move first.
-    fn check_move_margins(
+    pub(super) fn check_move_margins(
         &self,
         layout: &Layout,
         status: &ClusterStatus,

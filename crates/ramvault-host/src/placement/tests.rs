@@ -154,6 +154,34 @@ fn a_conversion_is_refused_if_the_first_arrays_hosts_cannot_hold_its_group() {
     assert!(matches!(error, PlacementError::OutOfMemory { enclave_bytes: 10, .. }), "{error}");
 }
 
+/// Returns the enclaves of `plan`, and charges `hosts` for them.
+fn list_placed_enclaves(
+    plan: &VolumePlan,
+    shapes: &[ArrayShape],
+    hosts: &mut [Candidate],
+) -> Vec<PlacedEnclave> {
+    let place_enclave = |(name, slots): (String, Vec<crate::SlotId>)| {
+        let host: usize = name.parse().unwrap();
+        let bytes = slots.iter().map(|id| shapes[id.array].member_bytes).sum();
+        hosts[host].charge_enclave(bytes);
+        PlacedEnclave { host, bytes, arrays: slots.iter().map(|id| id.array).collect() }
+    };
+    plan.list_enclaves(shapes).into_iter().map(place_enclave).collect()
+}
+
+#[test]
+fn three_added_hosts_get_equal_shares_by_the_fewest_moves() {
+    // 845 members on 16 hosts are 52.8 each. Shared enclaves allow only the cache array's to move.
+    for (policy, move_count, bytes) in [(LITERAL, 3 * 52, 1), (SHARED, 3, 1)] {
+        let (shapes, mut hosts) = (create_shapes(64, 1), create_separate_hosts(16));
+        let plan = plan_volume(&shapes, &hosts[..13], policy).unwrap();
+        let enclaves = list_placed_enclaves(&plan, &shapes, &mut hosts);
+        let moves = plan_rebalance(hosts, enclaves.clone());
+        assert_eq!(moves.len(), move_count);
+        assert!(moves.iter().all(|&(index, host)| host >= 13 && enclaves[index].bytes == bytes));
+    }
+}
+
 /// Returns the domain of each of 13 slots, with at most `domain_limit` in one.
 fn generate_slot_domains(domain_count: usize, domain_limit: usize) -> impl Strategy<Value = Vec<String>> {
     let positions = (0..domain_count * domain_limit).map(|index| (index % domain_count).to_string());
@@ -234,6 +262,37 @@ proptest! {
             prop_assert!(count_slots(&current, &domain) <= domain_limit && step_count <= 20);
         }
         prop_assert_eq!((current, pending), (target, Vec::new()));
+    }
+
+    #[test]
+    fn no_move_of_a_rebalance_exceeds_a_limit_or_enlarges_the_largest_domain(
+        added_hosts in prop::collection::vec((0..9usize, 0..100u64), 1..12),
+        domains in prop::collection::vec(0..7usize, 0..12),
+        home_count in 1..12usize,
+        is_shared: bool,
+    ) {
+        let old_hosts = Vec::from_iter((0..5).chain(domains).map(|domain| (domain, GIB)));
+        let (shapes, mut hosts) = (create_shapes(home_count, 10), create_hosts([&old_hosts[..], &added_hosts].concat()));
+        let plan = plan_volume(&shapes, &hosts[..old_hosts.len()], if is_shared { SHARED } else { LITERAL }).unwrap();
+        hosts.iter_mut().for_each(|host| host.enclave_limit = plan.enclave_limit);
+        let mut enclaves = list_placed_enclaves(&plan, &shapes, &mut hosts);
+        let domains = Vec::from_iter(hosts.iter().map(|host| host.domain.parse::<usize>().unwrap()));
+        let count_largest_domain = |enclaves: &[PlacedEnclave], array: usize| {
+            let mut counts = [0; 9];
+            let own = enclaves.iter().filter(|enclave| enclave.arrays.contains(&array));
+            own.for_each(|enclave| counts[domains[enclave.host]] += 1);
+            counts.into_iter().max()
+        };
+        let mut moved_indexes = BTreeSet::new();
+        for (index, host) in plan_rebalance(hosts.clone(), enclaves.clone()) {
+            prop_assert!(moved_indexes.insert(index) && hosts[host].has_capacity(enclaves[index].bytes));
+            hosts[host].charge_enclave(enclaves[index].bytes);
+            let previous = enclaves.clone();
+            enclaves[index].host = host;
+            for &array in &enclaves[index].arrays {
+                prop_assert!(count_largest_domain(&enclaves, array) <= count_largest_domain(&previous, array));
+            }
+        }
     }
 
     #[test]

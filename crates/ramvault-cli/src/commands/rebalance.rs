@@ -1,0 +1,37 @@
+//! `ramvault rebalance`.
+
+use ramvault_host::RebalanceOptions;
+
+use super::move_slots::{format_totals, print_plan};
+use crate::arguments::{ClusterArguments, ReplacementArguments};
+use crate::progress::create_step_reporter;
+use crate::status_view::format_standby_warning;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+
+    /// Print the moves, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+
+    #[command(flatten)]
+    replacement: ReplacementArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let cluster = arguments.cluster.open()?;
+    let options = RebalanceOptions {
+        margin: arguments.replacement.margin,
+        timeout: arguments.replacement.get_timeout(),
+    };
+    if arguments.dry_run {
+        return print_plan(&cluster.plan_rebalance(&options)?);
+    }
+    let moves = cluster.rebalance_hosts(&options, &create_step_reporter())?;
+    let advice = if moves.is_empty() { "" } else { "; give the signer the new addresses.json" };
+    println!("moved {}{advice}", format_totals(&moves));
+    format_standby_warning(&cluster.get_status()).inspect(|warning| eprintln!("{warning}"));
+    Ok(())
+}

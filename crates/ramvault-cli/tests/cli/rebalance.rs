@@ -1,0 +1,74 @@
+//! `rebalance`, and the dry runs.
+
+use std::collections::BTreeMap;
+
+use crate::support::deployment::{TestDeployment, TestHost};
+use crate::support::updates::UpdateLoad;
+use crate::support::{TestCluster, assert_refusal, assert_success};
+
+const DOMAINS: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
+
+/// Creates a volume on the first 7 of 9 hosts.
+fn start_with_two_empty_hosts(layout_arguments: &[&str]) -> (TestCluster, Vec<TestHost>) {
+    let deployment = TestDeployment::start(&DOMAINS, "");
+    let path = deployment.directory.path().join("hosts.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.split_once("[[host]]\nname = \"h7\"").unwrap().0).unwrap();
+    assert_success(deployment.run_create(&[&["--arrays=3", "--sectors=1200"], layout_arguments].concat()));
+    std::fs::write(path, text).unwrap();
+    (TestCluster::adopt(deployment.directory), deployment.hosts)
+}
+
+fn run_for_text(cluster: &TestCluster, arguments: &[&str]) -> String {
+    String::from_utf8(assert_success(cluster.run(arguments))).unwrap()
+}
+
+/// Returns how many members each host has, in ascending order.
+fn count_host_members(cluster: &TestCluster) -> Vec<usize> {
+    let mut counts = BTreeMap::new();
+    for member in cluster.wait_until_healthy().iter_members() {
+        *counts.entry(member.host.clone()).or_default() += 1;
+    }
+    let mut counts = Vec::from_iter(counts.into_values());
+    counts.sort_unstable();
+    counts
+}
+
+fn rebalance_under_load(layout_arguments: &[&str], expected_totals: &str, expected_counts: [usize; 9]) {
+    let (cluster, _hosts) = start_with_two_empty_hosts(layout_arguments);
+    let load = UpdateLoad::start(cluster.attach());
+    let generation = cluster.cluster().get_layout().generation;
+    let plan = run_for_text(&cluster, &["rebalance", "--dry-run"]);
+    assert!(plan.contains(&format!("would move {expected_totals}")), "{plan}");
+    assert!(plan.contains("-> h7: slot") && plan.contains("-> h8: slot"), "{plan}");
+    cluster.get_status();
+    assert_eq!(cluster.cluster().get_layout().generation, generation);
+
+    assert!(run_for_text(&cluster, &["rebalance"]).contains(&format!("moved {expected_totals}")));
+    assert_eq!(count_host_members(&cluster), expected_counts);
+    assert!(run_for_text(&cluster, &["rebalance"]).contains("moved 0 slots"));
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn a_rebalance_gives_added_hosts_their_share_of_members() {
+    rebalance_under_load(
+        &["--members-per-enclave=1"],
+        "10 slots in 10 enclaves",
+        [5, 5, 6, 6, 6, 6, 6, 6, 6],
+    );
+}
+
+#[test]
+fn a_dry_run_of_a_move_prints_its_plan_or_its_refusal_and_changes_nothing() {
+    let (cluster, mut hosts) = start_with_two_empty_hosts(&[]);
+    let layout = cluster.cluster().get_layout();
+    let plan = run_for_text(&cluster, &["move", "--from", "h0", "--to", "h7", "--dry-run"]);
+    assert!(plan.starts_with("h0 -> h7: slot 0 of arrays [0"), "{plan}");
+    assert!(plan.contains(&format!("would move {} slots", layout.get_host_slots("h0").len())), "{plan}");
+    assert_refusal(cluster.run(&["move", "--from", "h0", "--margin", "3", "--dry-run"]), "--margin 2");
+    hosts[1].kill();
+    assert_refusal(cluster.run(&["rebalance"]), "host h1 is unreachable");
+    cluster.get_status();
+    assert_eq!(cluster.cluster().get_layout().generation, layout.generation);
+}
