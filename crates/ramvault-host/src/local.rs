@@ -63,7 +63,7 @@ pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<LocalPrep
         ensure!(
             enclaves
                 .iter()
-                .flat_map(|enclave| &enclave.status)
+                .flat_map(|enclave| enclave.statuses.iter().flatten())
                 .all(|status| array_ids.contains(&status.array_id)),
             "enclaves of another volume were started from {shown_path}; move their directory back"
         );
@@ -159,16 +159,17 @@ impl ClusterDirectory {
         let array_ids = volume.list_array_ids();
         let (enclaves, foreign): (Vec<_>, Vec<_>) =
             (self.query_orphaned_enclaves(LOCAL_HOST_NAME)?.into_iter()).partition(|enclave| {
-                enclave.status.as_ref().is_none_or(|status| array_ids.contains(&status.array_id))
+                enclave.statuses.iter().flatten().all(|status| array_ids.contains(&status.array_id))
             });
-        let is_own_path = foreign.is_empty() && enclaves.iter().any(|enclave| enclave.status.is_some());
+        OrphanedEnclave::check_shared_enclaves_answer(&enclaves)?;
+        let is_own_path = foreign.is_empty() && enclaves.iter().any(|enclave| enclave.statuses.is_some());
         let has_own_port = |enclave: &OrphanedEnclave| {
             let mut members = layout.into_iter().flat_map(Layout::iter_members);
-            members.any(|(id, member)| (id, member.address.port()) == (enclave.id, enclave.port))
+            members.any(|(id, member)| (Some(id), member.address.port()) == (enclave.id, enclave.port))
         };
         let unknown = enclaves
             .iter()
-            .filter(|enclave| enclave.status.is_none() && !is_own_path && !has_own_port(enclave));
+            .filter(|enclave| enclave.statuses.is_none() && !is_own_path && !has_own_port(enclave));
         let pids: Vec<_> = unknown.map(OrphanedEnclave::get_pid).collect();
         ensure!(
             pids.is_empty(),

@@ -25,12 +25,9 @@ impl ClusterDirectory {
     /// Checks the enclaves that a daemon would adopt. It only asks them for their status.
     pub(crate) fn check_enclave_releases(&self, host_name: &str) -> Result<()> {
         // The adoption reports an enclave to which no connection can be opened, and tries again.
-        for enclave in self.query_orphaned_enclaves(host_name).unwrap_or_default() {
-            ensure!(
-                enclave.status.is_none_or(|status| status.has_tag_check),
-                "the enclave of {} {UPGRADE_STEP}",
-                enclave.id
-            );
+        for enclave in self.query_dedicated_enclaves(host_name).unwrap_or_default() {
+            let (Some(id), Some(statuses)) = (enclave.id, enclave.statuses) else { continue };
+            ensure!(statuses.iter().all(|status| status.has_tag_check), "the enclave of {id} {UPGRADE_STEP}");
         }
         Ok(())
     }

@@ -237,7 +237,7 @@ impl Service {
             }
             Request::StartFounders { enclaves, certificate, creation_id } => {
                 self.admit_founders(creation_id)?;
-                to_value(self.supervisor.start_founders(&enclaves.concat(), &certificate)?)
+                to_value(self.supervisor.start_founders(&enclaves, &certificate)?)
             }
             Request::ReserveSlot { slot } => to_value(self.supervisor.reserve_slot(slot)?),
             Request::ApplyLayout { layout, creation_id } => {

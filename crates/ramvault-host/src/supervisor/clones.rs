@@ -1,4 +1,4 @@
-//! Second enclaves for a slot, which only fault tests create. They are not restarted.
+//! Second members for a slot, which only fault tests create. They are not restarted.
 
 use std::sync::Arc;
 
@@ -6,38 +6,39 @@ use anyhow::{Context, Result};
 use ramvault_channel::ReleaseCertificate;
 
 use super::slot::Target;
-use super::{Enclave, Supervisor};
+use super::{HostedMember, Supervisor};
 use crate::{Build, SlotId};
 
 impl Supervisor {
-    /// Starts a second, blank enclave for a slot, at an address of its own.
-    pub fn start_clone(&self, id: SlotId) -> Result<Arc<Enclave>> {
-        self.start_extra_enclave(id, &self.get_target(id)?.certificate)
+    /// Starts a second, blank member for a slot, in an enclave and at an address of its own.
+    pub fn start_clone(&self, id: SlotId) -> Result<HostedMember> {
+        self.start_extra_member(id, &self.get_target(id)?.certificate)
     }
 
     /// Like [`Self::start_clone`], with any build, signed by any key.
-    pub fn start_clone_with_build(&self, id: SlotId, build: &Build) -> Result<Arc<Enclave>> {
+    pub fn start_clone_with_build(&self, id: SlotId, build: &Build) -> Result<HostedMember> {
         self.directory.store_executable(build.executable())?;
-        self.start_extra_enclave(id, build.certificate())
+        self.start_extra_member(id, build.certificate())
     }
 
-    /// Starts a blank enclave for the slot at a new listen address, and returns the previous one, still
+    /// Starts a blank member for the slot at a new listen address, and returns the previous one, still
     /// running. Only an [`AddressTranslator`](super::AddressTranslator) can send the slot's traffic to the new one.
-    pub fn replace_enclave(&self, id: SlotId) -> Result<Arc<Enclave>> {
+    pub fn replace_member(&self, id: SlotId) -> Result<HostedMember> {
         let (target, mut table) = (self.get_target(id)?, self.shared.table.lock());
         let reservation = self.reserve_port(&table)?;
         let slot = self.get_slot(&mut table, id)?;
         self.advertise_address(id, reservation.address())?;
-        let previous = slot.enclaves.pop();
-        (slot.listen_address, slot.reservation) = (reservation.address(), Some(reservation));
-        slot.set_target(&target.certificate, target.array);
+        let previous = slot.members.pop().inspect(HostedMember::mark_as_clone);
+        slot.listen_address = reservation.address();
+        slot.set_target(&target.certificate, target.array, false);
         slot.omits_dead_members = true;
+        table.add_reservation(reservation);
         drop(table);
         self.shared.start_slot(id);
         previous.with_context(|| format!("{id} had no process"))
     }
 
-    /// Returns the target for an enclave that starts beside the running one, and so is no sign of a loss.
+    /// Returns the target for a member that starts beside the running one, and so is no sign of a loss.
     fn get_target(&self, id: SlotId) -> Result<Target> {
         let target = self.get_slot(&mut self.shared.table.lock(), id)?.get_target().cloned();
         let mut target = target.with_context(|| format!("{id} has no build"))?;
@@ -48,13 +49,13 @@ impl Supervisor {
         Ok(target)
     }
 
-    fn start_extra_enclave(&self, id: SlotId, certificate: &ReleaseCertificate) -> Result<Arc<Enclave>> {
+    fn start_extra_member(&self, id: SlotId, certificate: &ReleaseCertificate) -> Result<HostedMember> {
         let (_, array) = self.get_target(id)?.array.with_context(|| format!("{id} has no array yet"))?;
         let reservation = self.reserve_port(&self.shared.table.lock())?;
-        let enclave = self.shared.start_extra_enclave(id, reservation.address(), certificate)?;
-        enclave.set_array(&array, None);
+        let member = self.shared.start_clone(id, reservation.address(), certificate)?;
+        member.set_array(&array, None, None);
         // It listens before it reports its boot key. After a failure, `get_refusal` has the cause.
-        enclave.wait_for_attestation(std::time::Instant::now() + super::BOOT_TIMEOUT).ok();
-        Ok(enclave)
+        member.wait_for_attestation(id, std::time::Instant::now() + super::BOOT_TIMEOUT).ok();
+        Ok(member)
     }
 }

@@ -34,22 +34,22 @@ fn append_key(keys: &mut Vec<NodeKey>, key: NodeKey) {
 }
 
 impl Supervisor {
-    /// Lets the slot's enclave replace the member of `join_segment` before it has filled. Returns false if this
+    /// Lets the slot's candidate replace the member of `join_segment` before it has filled. Returns false if this
     /// host has no candidate for that occupancy.
     pub(crate) fn declare_dead_member(&self, id: SlotId, join_segment: u64) -> bool {
         let mut is_declared = false;
         self.change_table(|table| {
             let Some(slot) = table.slots.get_mut(&id) else { return };
-            let [enclave] = &slot.enclaves[..] else { return };
-            let candidacy = enclave.read_last_status(|status| {
+            let [candidate] = &slot.members[..] else { return };
+            let candidacy = candidate.read_last_status(|status| {
                 let occupancy = status.member.record.slots.get(usize::from(id.slot))?;
                 let member = occupancy.member.filter(|_| occupancy.join_segment.0 == join_segment)?;
                 Some((member.key, status.member.prefill?.stage))
             });
             let Some((key, stage)) = candidacy.flatten() else { return };
             if stage > PrefillStage::Waiting {
-                // Only an enclave without shards can join.
-                enclave.cancel_candidacy();
+                // Only a member without shards can join.
+                candidate.cancel_candidacy();
             }
             slot.dead_members.record_declaration(key);
             is_declared = true;

@@ -25,10 +25,30 @@ use super::process::{Process, kill_processes};
 use crate::reservations::Occupant;
 use crate::{ClusterDirectory, SlotId};
 
-/// What an enclave was started for.
+/// Stands for the array and the slot in the socket name of a shared enclave.
+const SHARED_FIELDS: &str = "-/-";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum EnclaveKind {
+    /// It has one member, and exits with it. Release 0.3.0 has no other kind.
+    Dedicated(SlotId),
+    /// The host creates and ends its members.
+    Shared,
+}
+
+impl EnclaveKind {
+    /// Returns the array and the slot.
+    pub fn get_log_fields(self) -> (Option<usize>, Option<u8>) {
+        match self {
+            Self::Dedicated(id) => (Some(id.array), Some(id.slot)),
+            Self::Shared => (None, None),
+        }
+    }
+}
+
+/// The build and the address that an enclave was started for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct EnclaveLabel {
-    pub id: SlotId,
     pub release: Release,
     pub port: u16,
     /// A hash of the measurement and the listen address, which together do not fit in a socket name.
@@ -36,21 +56,26 @@ pub(super) struct EnclaveLabel {
 }
 
 impl EnclaveLabel {
-    pub fn new(id: SlotId, certificate: &ReleaseCertificate, listen_address: SocketAddr) -> Self {
+    pub fn new(certificate: &ReleaseCertificate, listen_address: SocketAddr) -> Self {
         let fingerprint = compute_hash(format!("{} {listen_address}", certificate.measurement).as_bytes());
-        Self { id, release: certificate.release, port: listen_address.port(), fingerprint }
+        Self { release: certificate.release, port: listen_address.port(), fingerprint }
     }
+}
 
-    /// Parses the part of a socket name that follows its host's prefix.
-    fn parse_fields(text: &str) -> Option<Self> {
-        let mut fields = text.split('/');
-        Some(Self {
-            id: SlotId { array: fields.next()?.parse().ok()?, slot: fields.next()?.parse().ok()? },
-            release: fields.next()?.parse().ok()?,
-            port: fields.next()?.parse().ok()?,
-            fingerprint: u64::from_str_radix(fields.next()?, 16).ok()?,
-        })
-    }
+/// Parses the part of a socket name that follows its host's prefix.
+fn parse_fields(text: &str) -> Option<(EnclaveKind, EnclaveLabel)> {
+    let mut fields = text.split('/');
+    let (array, slot) = (fields.next()?, fields.next()?);
+    let kind = match text.starts_with(SHARED_FIELDS) {
+        true => EnclaveKind::Shared,
+        false => EnclaveKind::Dedicated(SlotId { array: array.parse().ok()?, slot: slot.parse().ok()? }),
+    };
+    let label = EnclaveLabel {
+        release: fields.next()?.parse().ok()?,
+        port: fields.next()?.parse().ok()?,
+        fingerprint: u64::from_str_radix(fields.next()?, 16).ok()?,
+    };
+    Some((kind, label))
 }
 
 fn compute_hash(bytes: &[u8]) -> u64 {
@@ -64,21 +89,33 @@ fn compute_prefix(path: &std::path::Path, host_name: &str) -> String {
 /// An enclave that has not necessarily accepted `socket` yet.
 pub(super) struct FoundEnclave {
     pub socket_name: String,
+    pub kind: EnclaveKind,
     pub label: EnclaveLabel,
     pub process: Process,
     pub socket: UnixStream,
-    /// The socket names in which it may have published its array.
+    /// The socket names in which it may have published its members.
     array_socket_names: Vec<String>,
 }
 
+pub(super) struct PublishedMember {
+    pub array_id: ArrayId,
+    pub slot: u8,
+}
+
 impl FoundEnclave {
-    /// Returns `None` if it could not publish one. Anyone can take a name, so the listener's process counts.
-    pub fn find_array_id(&self) -> Option<ArrayId> {
-        self.array_socket_names.iter().find_map(|name| {
+    /// Omits the members that it could not publish. Anyone can take a name, so the listener's process counts.
+    pub fn list_published_members(&self) -> Vec<PublishedMember> {
+        let parse_name = |name: &String| {
             let pid = get_peer_credentials(connect_socket(name).ok()?).ok()?.pid;
-            let bytes = hex::decode(name.rsplit('/').next()?).ok()?.try_into().ok()?;
-            (pid as u32 == self.process.pid).then_some(ArrayId(bytes))
-        })
+            let mut fields = name.rsplit('/');
+            let array_id = ArrayId(hex::decode(fields.next()?).ok()?.try_into().ok()?);
+            let slot = match self.kind {
+                EnclaveKind::Dedicated(id) => id.slot,
+                EnclaveKind::Shared => fields.next()?.parse().ok()?,
+            };
+            (pid as u32 == self.process.pid).then_some(PublishedMember { array_id, slot })
+        };
+        self.array_socket_names.iter().filter_map(parse_name).collect()
     }
 }
 
@@ -150,21 +187,24 @@ impl SocketNames {
     }
 
     /// The random suffix keeps another user from taking the name first.
-    pub(super) fn create_enclave_name(&self, label: &EnclaveLabel) -> String {
-        let EnclaveLabel { id: SlotId { array, slot }, release, port, fingerprint } = label;
+    pub(super) fn create_enclave_name(&self, kind: EnclaveKind, label: EnclaveLabel) -> String {
+        let EnclaveLabel { release, port, fingerprint } = label;
+        let slot_fields = match kind {
+            EnclaveKind::Dedicated(SlotId { array, slot }) => &format!("{array}/{slot}"),
+            EnclaveKind::Shared => SHARED_FIELDS,
+        };
         let suffix = hex::encode(generate_random_bytes::<8>());
-        format!("{}{array}/{slot}/{release}/{port}/{fingerprint:016x}/{suffix}", self.prefix)
+        format!("{}{slot_fields}/{release}/{port}/{fingerprint:016x}/{suffix}", self.prefix)
     }
 
-    fn parse_enclave_name(&self, name: &str) -> Option<EnclaveLabel> {
-        EnclaveLabel::parse_fields(self.strip_prefix(name)?)
+    fn parse_enclave_name(&self, name: &str) -> Option<(EnclaveKind, EnclaveLabel)> {
+        parse_fields(self.strip_prefix(name)?)
     }
 
     /// Returns the enclaves of all other hosts and users in this network namespace.
     pub fn list_other_enclaves(&self) -> Result<Vec<Occupant>> {
         let parse_name = |socket_name: String| {
-            let label =
-                EnclaveLabel::parse_fields(socket_name.strip_prefix("ramvault/")?.split_once('/')?.1)?;
+            let (_, label) = parse_fields(socket_name.strip_prefix("ramvault/")?.split_once('/')?.1)?;
             Some(Occupant::Enclave { port: label.port, socket_name })
         };
         let names = list_socket_names()?.into_iter().filter(|name| self.strip_prefix(name).is_none());
@@ -198,7 +238,7 @@ impl SocketNames {
 
     /// Returns `None` if `name` is not a live enclave of this user.
     fn connect_enclave(&self, name: &str, array_socket_names: Vec<String>) -> Result<Option<FoundEnclave>> {
-        let Some(label) = self.parse_enclave_name(name) else { return Ok(None) };
+        let Some((kind, label)) = self.parse_enclave_name(name) else { return Ok(None) };
         let socket = match connect_socket(name) {
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Ok(None),
             result => result?,
@@ -216,6 +256,7 @@ impl SocketNames {
         let socket = OwnedFd::from(socket).into();
         Ok(Some(FoundEnclave {
             socket_name: name.to_owned(),
+            kind,
             label,
             process: process?,
             socket,
@@ -254,12 +295,15 @@ mod tests {
     fn the_name_format_is_stable_and_its_longest_name_fits_a_socket_address() {
         let names = create_names("h0");
         assert_eq!(names.prefix, "ramvault/854b2613c8072130/");
-        let id = SlotId { array: u32::MAX as usize, slot: u8::MAX };
-        let label = EnclaveLabel { id, release: u32::MAX, port: u16::MAX, fingerprint: 0xabc };
-        let name = names.create_enclave_name(&label);
+        let kind = EnclaveKind::Dedicated(SlotId { array: u32::MAX as usize, slot: u8::MAX });
+        let label = EnclaveLabel { release: u32::MAX, port: u16::MAX, fingerprint: 0xabc };
+        let name = names.create_enclave_name(kind, label);
         assert!(name.contains("/4294967295/255/4294967295/65535/0000000000000abc/"), "{name}");
         net::SocketAddr::from_abstract_name(&name).unwrap();
-        assert_eq!(names.parse_enclave_name(&name), Some(label));
+        assert_eq!(names.parse_enclave_name(&name), Some((kind, label)));
+        let shared_name = names.create_enclave_name(EnclaveKind::Shared, label);
+        assert!(shared_name.contains("/-/-/4294967295/65535/0000000000000abc/"), "{shared_name}");
+        assert_eq!(names.parse_enclave_name(&shared_name), Some((EnclaveKind::Shared, label)));
         assert_eq!(create_names("h1").parse_enclave_name(&name), None);
     }
 }

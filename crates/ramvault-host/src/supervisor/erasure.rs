@@ -1,44 +1,94 @@
-//! Asks enclaves which volume they serve, and for whom, just before `down` kills them.
+//! Erases a host's enclaves for `down`, once they have said which volume they serve, and for whom.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use ramvault_enclave::control::{ControlClient, EnclaveStatus, MemberRequest, Response};
+use ramvault_enclave::control::{ControlClient, EnclaveStatus, MemberRequest, Request, Response};
 use ramvault_protocol::{ArrayId, Epoch};
 
-use super::discovery::FoundEnclave;
-use super::process::{Process, kill_processes};
+use super::discovery::{EnclaveKind, FoundEnclave};
+use super::enclave::{Enclave, HostedMember};
+use super::process::{EXIT_TIMEOUT, Process, kill_processes};
 use super::{SocketNames, Supervisor};
 use crate::{ClusterDirectory, SlotId};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A busy shared enclave must not fail the command.
+const SHARED_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_OPEN_QUERIES: usize = 128;
 
+/// A shared enclave that is silent may have members that the host does not know.
+fn check_no_silent_enclave(pids: &[u32]) -> Result<()> {
+    ensure!(
+        pids.is_empty(),
+        "the shared enclaves with pids {pids:?} do not answer, and may serve another volume; resume or end them"
+    );
+    Ok(())
+}
+
+/// Returns once the monitor has recorded all exits.
+pub(super) fn kill_enclaves(enclaves: &[Arc<Enclave>]) -> Result<()> {
+    kill_processes(&Vec::from_iter(enclaves.iter().map(|enclave| &enclave.process)))?;
+    enclaves.iter().for_each(|enclave| enclave.kill());
+    Ok(())
+}
+
 impl Supervisor {
-    /// Fails if an enclave has named an array that is not in `array_ids`.
+    /// Kills the dedicated enclaves of this host, and makes the shared ones wipe their members and exit. It fails if any
+    /// may still run.
+    pub(crate) fn stop_all(&self) -> Result<()> {
+        let adoption = self.shared.adopt_enclaves();
+        let (shared, dedicated): (Vec<_>, _) =
+            self.clear_slots().into_iter().partition(|enclave| enclave.is_shared());
+        kill_enclaves(&dedicated)?;
+        self.check_shared_enclaves_answer()?;
+        shared.iter().flat_map(Enclave::list_members).for_each(|member| member.wipe());
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        let running = shared.iter().filter(|enclave| !enclave.wait_for_erasure(deadline));
+        let pids = Vec::from_iter(running.map(|enclave| enclave.pid()));
+        ensure!(
+            pids.is_empty(),
+            "the enclaves with pids {pids:?} did not wipe their members within {EXIT_TIMEOUT:?}"
+        );
+        adoption
+    }
+
+    pub(super) fn check_shared_enclaves_answer(&self) -> Result<()> {
+        let (deadline, enclaves) =
+            (Instant::now() + SHARED_ANSWER_TIMEOUT, self.shared.monitor.list_enclaves());
+        let silent =
+            enclaves.iter().filter(|enclave| enclave.is_shared() && !enclave.wait_for_answer(deadline));
+        check_no_silent_enclave(&Vec::from_iter(silent.map(|enclave| enclave.pid())))
+    }
+
+    /// Fails if a member has named an array that is not in `array_ids`, or if a shared enclave is silent.
     pub(crate) fn check_no_foreign_enclave(&self, array_ids: &[ArrayId]) -> Result<()> {
-        let enclaves = self.shared.monitor.list_enclaves();
-        let known_ids = enclaves.iter().filter_map(|enclave| enclave.get_array_id());
-        let count = known_ids.filter(|id| !array_ids.contains(id)).count();
+        self.check_shared_enclaves_answer()?;
+        let members = self.shared.monitor.list_members();
+        let count = members
+            .iter()
+            .filter_map(HostedMember::get_array_id)
+            .filter(|id| !array_ids.contains(id))
+            .count();
         ensure!(count == 0, "the host runs {count} enclaves of another volume than its layout's");
         Ok(())
     }
 
     /// Fails if a signer is connected, or has attached with an epoch above `max_epoch`.
     pub(crate) fn check_no_signer(&self, max_epoch: Epoch) -> Result<()> {
-        let mut enclaves = self.shared.monitor.list_enclaves();
+        let mut members = self.shared.monitor.list_members();
         // The answers age while a paused enclave is awaited, so the last round has none.
         loop {
-            let (start, asked_count, mut has_signer) = (Instant::now(), enclaves.len(), false);
-            enclaves.iter().for_each(|enclave| enclave.request_status());
-            enclaves.retain(|enclave| {
-                let status = enclave.wait_for_status(start, start + STATUS_TIMEOUT);
+            let (start, asked_count, mut has_signer) = (Instant::now(), members.len(), false);
+            members.iter().for_each(HostedMember::request_status);
+            members.retain(|member| {
+                let status = member.wait_for_status(start, start + STATUS_TIMEOUT);
                 has_signer |= status.as_ref().is_some_and(|status| has_new_signer(status, max_epoch));
                 status.is_some()
             });
             ensure!(!has_signer, "a signer has attached since the check, so this host erased nothing");
-            if enclaves.len() == asked_count {
+            if members.len() == asked_count {
                 return Ok(());
             }
         }
@@ -51,10 +101,11 @@ fn has_new_signer(status: &EnclaveStatus, max_epoch: Epoch) -> bool {
 
 /// An enclave on this machine whose host is not running.
 pub(crate) struct OrphanedEnclave {
-    pub id: SlotId,
+    /// Absent for a shared enclave.
+    pub id: Option<SlotId>,
     pub port: u16,
-    /// `None` if it does not answer.
-    pub status: Option<EnclaveStatus>,
+    /// Those of its members. `None` if it does not answer.
+    pub statuses: Option<Vec<EnclaveStatus>>,
     socket_name: String,
     process: Process,
 }
@@ -64,8 +115,14 @@ impl OrphanedEnclave {
         self.process.pid
     }
 
+    pub fn check_shared_enclaves_answer(enclaves: &[Self]) -> Result<()> {
+        let silent = enclaves.iter().filter(|enclave| enclave.id.is_none() && enclave.statuses.is_none());
+        check_no_silent_enclave(&Vec::from_iter(silent.map(Self::get_pid)))
+    }
+
     /// Returns once all have exited.
     pub fn kill_all(enclaves: &[Self]) -> Result<()> {
+        Self::check_shared_enclaves_answer(enclaves)?;
         kill_processes(&Vec::from_iter(enclaves.iter().map(|enclave| &enclave.process))).map(drop)
     }
 }
@@ -73,40 +130,73 @@ impl OrphanedEnclave {
 impl ClusterDirectory {
     /// Returns the enclaves that were started from this directory's path. No answer has waited for a timeout.
     pub(crate) fn query_orphaned_enclaves(&self, host_name: &str) -> Result<Vec<OrphanedEnclave>> {
+        self.query_enclaves(host_name, |_| true)
+    }
+
+    /// Like `query_orphaned_enclaves`, without the longer wait for shared ones.
+    pub(crate) fn query_dedicated_enclaves(&self, host_name: &str) -> Result<Vec<OrphanedEnclave>> {
+        self.query_enclaves(host_name, |kind| kind != EnclaveKind::Shared)
+    }
+
+    fn query_enclaves(
+        &self,
+        host_name: &str,
+        is_included: fn(EnclaveKind) -> bool,
+    ) -> Result<Vec<OrphanedEnclave>> {
         let (names, mut enclaves) = (SocketNames::new(self, host_name)?, Vec::<OrphanedEnclave>::new());
         loop {
             let silent_names = enclaves.iter().map(|enclave| enclave.socket_name.clone()).collect();
-            let round = query_enclaves(&names, &silent_names)?;
-            if round.iter().all(|enclave| enclave.status.is_some()) {
+            let found = names.find_enclaves(&silent_names)?;
+            let round = query_once(
+                found.filter(|found| found.as_ref().map_or(true, |found| is_included(found.kind))),
+            )?;
+            if round.iter().all(|enclave| enclave.statuses.is_some()) {
                 enclaves.extend(round);
                 return Ok(enclaves);
             }
-            enclaves.extend(round.into_iter().filter(|enclave| enclave.status.is_none()));
+            enclaves.extend(round.into_iter().filter(|enclave| enclave.statuses.is_none()));
         }
     }
 }
 
-fn query_enclaves(names: &SocketNames, skipped_names: &BTreeSet<String>) -> Result<Vec<OrphanedEnclave>> {
-    let (mut found_enclaves, mut enclaves) = (names.find_enclaves(skipped_names)?.peekable(), Vec::new());
+fn query_once(found_enclaves: impl Iterator<Item = Result<FoundEnclave>>) -> Result<Vec<OrphanedEnclave>> {
+    let (mut found_enclaves, mut enclaves) = (found_enclaves.peekable(), Vec::new());
     while found_enclaves.peek().is_some() {
-        let (deadline, mut queries) = (Instant::now() + STATUS_TIMEOUT, Vec::new());
+        let (start, mut queries) = (Instant::now(), Vec::new());
         for found in found_enclaves.by_ref().take(MAX_OPEN_QUERIES) {
-            let FoundEnclave { socket_name, label, process, socket, .. } = found?;
-            let mut client = ControlClient::new(socket);
-            let client = client.send_request(&MemberRequest::GetStatus.into(), deadline).map(|()| client);
-            queries.push((
-                client,
-                OrphanedEnclave { id: label.id, port: label.port, status: None, socket_name, process },
-            ));
+            let FoundEnclave { socket_name, kind, label, process, socket, .. } = found?;
+            let (id, request, timeout) = match kind {
+                EnclaveKind::Dedicated(id) => (Some(id), MemberRequest::GetStatus.into(), STATUS_TIMEOUT),
+                EnclaveKind::Shared => (None, Request::ListMembers, SHARED_ANSWER_TIMEOUT),
+            };
+            let (mut client, deadline) = (ControlClient::new(socket), start + timeout);
+            let client = client.send_request(&request, deadline).ok().map(|()| client);
+            let enclave = OrphanedEnclave { id, port: label.port, statuses: None, socket_name, process };
+            queries.push((client, deadline, enclave));
         }
-        for (client, mut enclave) in queries {
-            if let Ok(Response::Status(status)) =
-                client.and_then(|mut client| client.receive_response(deadline))
-            {
-                enclave.status = Some(*status);
-            }
+        for (client, deadline, mut enclave) in queries {
+            enclave.statuses = client.and_then(|client| receive_statuses(client, deadline));
             enclaves.push(enclave);
         }
     }
     Ok(enclaves)
+}
+
+/// Reads the answer to a `GetStatus` or a `ListMembers`, and asks each listed member for its status.
+fn receive_statuses(mut client: ControlClient, deadline: Instant) -> Option<Vec<EnclaveStatus>> {
+    let list = match client.receive_response(deadline).ok()? {
+        Response::Status(status) => return Some(vec![*status]),
+        Response::Members(list) => list,
+        _ => return None,
+    };
+    let mut statuses = Vec::new();
+    for member in list.members.iter().filter(|member| member.array.is_some()) {
+        let (request, deadline) = (MemberRequest::GetStatus, Instant::now() + SHARED_ANSWER_TIMEOUT);
+        client.send_request(&Request::ForMember { key: member.key, request }, deadline).ok()?;
+        // A member that is being wiped refuses.
+        if let Response::Status(status) = client.receive_response(deadline).ok()? {
+            statuses.push(*status);
+        }
+    }
+    Some(statuses)
 }

@@ -16,13 +16,13 @@ use rustix::process::{Pid, WaitOptions, waitpid};
 
 use super::EnclaveLifetime;
 use super::build_store::BuildStore;
-use super::discovery::{EnclaveLabel, SocketNames};
-use super::enclave::Enclave;
+use super::discovery::{EnclaveKind, EnclaveLabel, SocketNames};
+use super::enclave::{Enclave, Listener};
 use super::process::Process;
 use super::protection::{check_memory_lock, lower_oom_score, write_oom_score};
 use crate::reservations::{ReservationLocks, create_reservation_locks};
 use crate::system::get_cpu_seconds;
-use crate::{ClusterDirectory, HostConfig, KeyKind, SlotId};
+use crate::{ClusterDirectory, HostConfig, KeyKind};
 
 pub(super) struct Launcher {
     pub platform_key: PlatformKey,
@@ -83,13 +83,13 @@ impl Launcher {
         self.build_store.lock().prepare_build(measurement)
     }
 
-    /// Starts a blank enclave. With `is_successor`, an incumbent still listens at `listen_address`.
+    /// Starts an enclave without members.
     pub fn start_enclave(
         &self,
-        id: SlotId,
-        listen_address: SocketAddr,
+        kind: EnclaveKind,
+        primary_address: SocketAddr,
         certificate: &ReleaseCertificate,
-        is_successor: bool,
+        listener: Listener,
     ) -> Result<Enclave> {
         let path = self.prepare_start(certificate.measurement)?;
         let context = || format!("cannot start {}", path.display());
@@ -116,10 +116,10 @@ impl Launcher {
             .inspect_err(|_| drop(child.kill().and_then(|()| child.wait())))
             .with_context(context)?;
         let log = child.stderr.take().expect("standard error is piped").into();
-        let label = EnclaveLabel::new(id, certificate, listen_address);
-        let socket_name = self.socket_names.as_ref().map(|names| names.create_enclave_name(&label));
-        let enclave = Enclave::new(label, listen_address, socket_name, process, (socket, log));
-        enclave.boot(certificate, is_successor, *self.domain.lock());
+        let label = EnclaveLabel::new(certificate, primary_address);
+        let socket_name = self.socket_names.as_ref().map(|names| names.create_enclave_name(kind, label));
+        let enclave = Enclave::new(kind, label, primary_address, socket_name, process, (socket, log));
+        enclave.boot(certificate, listener, *self.domain.lock());
         Ok(enclave)
     }
 

@@ -1,12 +1,12 @@
-//! The one rule by which a host ends an enclave.
+//! The one rule by which a host ends a member.
 //!
 //! A voter gives up its slot without a successor only for a drain, or if a command has named its occupancy in
-//! the layout. A layout that merely omits it or describes another enclave may be old or wrong.
+//! the layout. A layout that merely omits it or describes another member may be old or wrong.
 
 use ramvault_enclave::control::MemberRequest;
-use ramvault_protocol::{ArrayId, PrefillKind, Role, Slot, SlotSet};
+use ramvault_protocol::{ArrayId, PrefillKind, Slot, SlotSet};
 
-use super::enclave::Enclave;
+use super::enclave::HostedMember;
 use super::leave::{LeaveCause, PendingLeave};
 use super::slot::SlotState;
 use super::table::SlotTable;
@@ -16,15 +16,15 @@ use crate::{Layout, SlotId};
 const UNATTAINABLE_MARGIN: u8 = u8::MAX;
 const UNNAMED_VOTER_OBSTACLE: &str = "it has no successor, and no command has named it; run `upgrade` again";
 
-/// What the layout permits for the previous enclave of a slot.
-pub(super) struct LeaveTerms {
+/// What the layout permits for the previous member of a slot.
+pub(super) struct LeavePolicy {
     array_id: ArrayId,
     margin: u8,
     /// The occupancy that may end before its successor has filled.
     vacating_join_segment: Option<u64>,
 }
 
-impl LeaveTerms {
+impl LeavePolicy {
     pub fn new(layout: &Layout, id: SlotId, array_id: ArrayId, host_name: &str) -> Self {
         let member = layout.get_member(id);
         // On the same host, the supervisor decides whether a successor fits beside the member.
@@ -34,63 +34,64 @@ impl LeaveTerms {
     }
 }
 
-/// Returns a request that an enclave obeys only if it does not vote when the request arrives.
+/// Returns a request that a member obeys only if it does not vote when the request arrives.
 pub(super) fn create_cancellation() -> MemberRequest {
     MemberRequest::Leave { margin: UNATTAINABLE_MARGIN, companions: SlotSet::default() }
 }
 
-fn is_voter(enclave: &Enclave) -> bool {
-    enclave.read_last_status(|status| status.member.role) == Some(Role::Voter)
-}
-
 impl SlotTable {
-    /// Returns whether the layout names the occupancy of `enclave`, and lets it leave without a successor.
-    pub fn may_vacate_slot(&self, enclave: &Enclave) -> bool {
-        self.leave_terms.get(&enclave.label.id).is_some_and(|terms| {
-            enclave.get_array_id() == Some(terms.array_id)
-                && terms.vacating_join_segment.is_some_and(|named| enclave.get_join_segment() == Some(named))
+    /// Returns whether the layout names the occupancy of `member`, and lets it leave without a successor.
+    pub fn may_vacate_slot(&self, id: SlotId, member: &HostedMember) -> bool {
+        self.leave_policies.get(&id).is_some_and(|policy| {
+            member.get_array_id() == Some(policy.array_id)
+                && policy.vacating_join_segment.is_some_and(|named| member.get_join_segment() == Some(named))
         })
     }
 
-    /// Returns the leave that `enclave` of `slot` needs. It is not requested while it has an obstacle.
-    pub fn get_pending_leave(&self, slot: &SlotState, enclave: &Enclave) -> Option<PendingLeave> {
+    /// Returns the leave that `member` of `slot` needs. It is not requested while it has an obstacle.
+    pub fn get_pending_leave(&self, slot: &SlotState, member: &HostedMember) -> Option<PendingLeave> {
         if let Some(margins) = &self.drain_margins {
             let margin = margins.get(&slot.id.array).copied().unwrap_or(UNATTAINABLE_MARGIN);
             return Some(PendingLeave { cause: LeaveCause::Drain, margin, obstacle: None, successor: None });
         }
-        let (cause, successor) = (slot.get_leave_cause(enclave)?, self.describe_successor(slot, enclave));
-        let terms = self.leave_terms.get(&slot.id);
-        let is_foreign = enclave.get_array_id() != terms.map(|terms| terms.array_id);
-        let is_permitted = successor.is_some() || self.may_vacate_slot(enclave);
-        let obstacle = match is_voter(enclave) {
+        let (cause, successor) = (slot.get_leave_cause(member)?, self.describe_successor(slot, member));
+        let policy = self.leave_policies.get(&slot.id);
+        let is_foreign = member.get_array_id() != policy.map(|policy| policy.array_id);
+        let is_permitted = successor.is_some() || self.may_vacate_slot(slot.id, member);
+        let obstacle = match member.is_voter() {
             true if is_foreign => {
                 Some("it votes in an array that the host's layout does not list".to_owned())
             }
             true if !is_permitted => Some(UNNAMED_VOTER_OBSTACLE.to_owned()),
-            _ => self.find_build_obstacle(slot),
+            _ => self.find_build_obstacle(slot).or_else(|| self.find_site_obstacle(slot)),
         };
-        let margin = terms.map_or(UNATTAINABLE_MARGIN, |terms| terms.margin);
+        let margin = policy.map_or(UNATTAINABLE_MARGIN, |policy| policy.margin);
         Some(PendingLeave { cause, margin, obstacle, successor })
     }
 
-    /// The enclave's role may change before the request arrives, so each request is safe for a voter.
-    pub fn create_leave_request(&self, enclave: &Enclave, leave: PendingLeave) -> Option<MemberRequest> {
+    /// The member's role may change before the request arrives, so each request is safe for a voter.
+    pub fn create_leave_request(
+        &self,
+        id: SlotId,
+        member: &HostedMember,
+        leave: PendingLeave,
+    ) -> Option<MemberRequest> {
         let (margin, companions) = (leave.margin, SlotSet::default());
         Some(match leave {
             PendingLeave { obstacle: Some(_), .. } => return None,
             PendingLeave { cause: LeaveCause::Drain, .. } => {
-                MemberRequest::Leave { margin, companions: self.list_companions(enclave.label.id) }
+                MemberRequest::Leave { margin, companions: self.list_co_leaving_slots(id) }
             }
             PendingLeave { successor: Some(_), .. } => MemberRequest::HandOver { margin },
-            _ if self.may_vacate_slot(enclave) => MemberRequest::Leave { margin, companions },
+            _ if self.may_vacate_slot(id, member) => MemberRequest::Leave { margin, companions },
             _ => create_cancellation(),
         })
     }
 
     /// Returns this host's other slots of the same array.
-    fn list_companions(&self, id: SlotId) -> SlotSet {
+    fn list_co_leaving_slots(&self, id: SlotId) -> SlotSet {
         let slots = self.slots.range(SlotId { slot: 0, ..id }..=SlotId { slot: u8::MAX, ..id });
-        let companions = slots.filter(|(other, slot)| **other != id && !slot.enclaves.is_empty());
+        let companions = slots.filter(|(other, slot)| **other != id && !slot.members.is_empty());
         companions.map(|(other, _)| Slot(other.slot)).collect()
     }
 }

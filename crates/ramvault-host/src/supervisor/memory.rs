@@ -1,6 +1,6 @@
-//! The memory of one host. Tables and spares become resident late, so each enclave is charged its plan.
+//! The memory of one host. Tables and spares become resident late, so each member is charged its plan.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use ramvault_enclave::read_uncharged_bytes;
@@ -47,7 +47,7 @@ fn measure_capacity(plans: &[(u32, u64)], survey: &MemorySurvey) -> (u64, u64) {
 }
 
 impl SlotState {
-    /// Returns the memory of one enclave of this slot.
+    /// Returns the memory of one member of this slot.
     pub fn get_member_bytes(&self, get_bytes: fn(MemoryPlan) -> u64) -> u64 {
         let array = self.get_target().and_then(|target| target.array.as_ref());
         array.map_or(0, |(_, array)| array.compute_member_bytes(get_bytes))
@@ -55,14 +55,15 @@ impl SlotState {
 }
 
 impl SlotTable {
-    /// Returns the pid and the planned bytes of each enclave. One whose slot has moved away has no plan.
+    /// Returns the pid of each enclave, and the planned bytes of its members. One whose slot has moved away has no plan.
     fn list_memory_plans(&self) -> Vec<(u32, u64)> {
-        let plans = self.slots.values().flat_map(|slot| {
-            slot.enclaves
-                .iter()
-                .map(|enclave| (enclave.pid(), slot.get_member_bytes(MemoryPlan::get_total_bytes)))
-        });
-        plans.collect()
+        let mut plans = BTreeMap::<_, u64>::new();
+        for slot in self.slots.values() {
+            for member in &slot.members {
+                *plans.entry(member.pid()).or_default() += slot.get_member_bytes(MemoryPlan::get_total_bytes);
+            }
+        }
+        plans.into_iter().collect()
     }
 
     /// Returns what the members' plans leave for successors.
@@ -76,15 +77,25 @@ impl SlotTable {
 }
 
 impl Supervisor {
-    /// Returns the anonymous memory of the largest enclave of each slot that stays on this host.
+    /// Returns the anonymous memory of the largest member of each slot that stays on this host. The members of an
+    /// enclave divide its memory by their plans.
     pub(crate) fn measure_slot_bytes(&self) -> u64 {
         let table = self.shared.table.lock();
-        let slots = table.slots.values().filter(|slot| slot.get_target().is_some());
-        let slot_pids = Vec::from_iter(
-            slots.map(|slot| Vec::from_iter(slot.enclaves.iter().map(|enclave| enclave.pid()))),
-        );
+        let plans = table.list_memory_plans();
+        let slots =
+            Vec::from_iter(table.slots.values().filter(|slot| slot.get_target().is_some()).map(|slot| {
+                let pids = Vec::from_iter(slot.members.iter().map(|member| member.pid()));
+                (pids, slot.get_member_bytes(MemoryPlan::get_total_bytes))
+            }));
         drop(table);
-        slot_pids.into_iter().filter_map(|pids| pids.into_iter().filter_map(get_anonymous_bytes).max()).sum()
+        let measure_usage = |(pid, planned_bytes): (u32, u64)| {
+            Some((pid, get_anonymous_bytes(pid)? as f64 / planned_bytes.max(1) as f64))
+        };
+        let usages: BTreeMap<_, _> = plans.into_iter().filter_map(measure_usage).collect();
+        let measure_slot = |(pids, planned_bytes): (Vec<u32>, u64)| {
+            pids.iter().filter_map(|pid| Some((usages.get(pid)? * planned_bytes as f64) as u64)).max()
+        };
+        slots.into_iter().filter_map(measure_slot).sum()
     }
 
     /// Returns the capacity, and what other volumes' reservations have taken from it.

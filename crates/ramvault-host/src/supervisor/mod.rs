@@ -1,6 +1,6 @@
-//! The enclaves of one host.
+//! The enclaves of one host, and the members in them.
 //!
-//! The supervisor kills an enclave that may hold shards only to erase the volume, or once a record has replaced it.
+//! The supervisor ends a member that may hold shards only to erase the volume, or once a record has replaced it.
 //! Otherwise it asks the member to leave, and the array decides.
 
 mod build_store;
@@ -15,11 +15,13 @@ mod leave_rule;
 mod line_reader;
 mod memory;
 mod monitor;
+mod ports;
 mod process;
 mod protection;
 mod recovery;
 mod repair_budget;
 mod replaced_members;
+mod sharing;
 mod slot;
 mod standby;
 mod status;
@@ -37,14 +39,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 pub(crate) use discovery::SocketNames;
-pub use enclave::Enclave;
+use enclave::SpareAddress;
+pub use enclave::{HostedMember, HostedMember as Enclave};
 pub(crate) use erasure::OrphanedEnclave;
 use launcher::Launcher;
 pub use leave::{LeaveCause, PendingLeave, SuccessorStatus};
-use leave_rule::LeaveTerms;
+use leave_rule::LeavePolicy;
 use monitor::Monitor;
 use parking_lot::{Condvar, Mutex, RwLock};
-use process::kill_processes;
 use ramvault_channel::{Measurement, MinReleaseOrder, ReleaseCertificate};
 pub(crate) use recovery::VoterChallenge;
 pub(crate) use repair_budget::RepairShare;
@@ -107,7 +109,7 @@ impl Supervisor {
             }),
             table_changed: Condvar::new(),
             start_lock: RwLock::default(),
-            slot_locks: Mutex::default(),
+            port_locks: Mutex::default(),
             has_new_targets: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
         });
@@ -126,10 +128,20 @@ impl Supervisor {
         Ok(supervisor)
     }
 
-    /// Returns the slot's current process. It fails in the moment between an exit and the restart.
-    pub fn get_enclave(&self, id: SlotId) -> Result<Arc<Enclave>> {
-        let enclave = self.get_slot(&mut self.shared.table.lock(), id)?.get_member_enclave().cloned();
-        enclave.with_context(|| format!("{id} has no process at the moment"))
+    /// Returns the slot's current member. It fails in the moment between its end and the restart.
+    pub fn get_member(&self, id: SlotId) -> Result<HostedMember> {
+        let member = self.get_slot(&mut self.shared.table.lock(), id)?.get_current_member().cloned();
+        member.with_context(|| format!("{id} has no process at the moment"))
+    }
+
+    /// Like [`Self::get_member`].
+    pub fn get_enclave(&self, id: SlotId) -> Result<Arc<HostedMember>> {
+        self.get_member(id).map(Arc::new)
+    }
+
+    /// Like [`Self::replace_member`].
+    pub fn replace_enclave(&self, id: SlotId) -> Result<Arc<HostedMember>> {
+        self.replace_member(id).map(Arc::new)
     }
 
     /// Returns the advertised address of a slot, and keeps its port until a layout omits the slot.
@@ -139,30 +151,51 @@ impl Supervisor {
 
     fn get_reserved_slot<'a>(&self, table: &'a mut SlotTable, id: SlotId) -> Result<&'a mut SlotState> {
         if !table.slots.contains_key(&id) {
-            check_descriptor_limit(table.slots.len() + 1)?;
+            check_descriptor_limit(table.ports.len() + 1)?;
             let reservation = self.reserve_port(table)?;
-            let address = self.advertise_address(id, reservation.address())?;
-            let mut slot = SlotState::new(id, reservation.address(), address);
-            slot.reservation = Some(reservation);
-            slot.update_port_lock();
-            table.slots.insert(id, slot);
+            let address = reservation.address();
+            table.slots.insert(id, SlotState::new(id, address, self.advertise_address(id, address)?));
+            table.add_reservation(reservation);
         }
         self.get_slot(table, id)
     }
 
+    /// Each entry of `enclaves` has the slots of one enclave.
     pub(crate) fn start_founders(
         &self,
-        slots: &[SlotId],
+        enclaves: &[Vec<SlotId>],
         certificate: &ReleaseCertificate,
     ) -> Result<Vec<Founder>> {
-        let enclaves = self.shared.monitor.list_enclaves();
-        let count = enclaves.iter().filter(|enclave| enclave.may_hold_shards()).count();
+        let mut running = self.shared.monitor.list_enclaves();
+        running.retain(|enclave| {
+            !enclave.has_all_members() || enclave.list_members().iter().any(HostedMember::may_hold_shards)
+        });
+        let count = running.len();
         ensure!(count == 0, "the host runs {count} enclaves of a volume; `ramvault down` erases them");
-        for &id in slots {
-            self.get_reserved_slot(&mut self.shared.table.lock(), id)?.set_target(certificate, None);
+        let mut used_ports = BTreeSet::new();
+        for ids in enclaves {
+            let (Some(&first_id), mut table) = (ids.first(), self.shared.table.lock()) else { continue };
+            // An interrupted `create` may have grouped the slots differently.
+            if table.slots.get(&first_id).is_some_and(|slot| !used_ports.insert(slot.listen_address.port())) {
+                table
+                    .slots
+                    .remove(&first_id)
+                    .into_iter()
+                    .flat_map(|slot| slot.members)
+                    .for_each(|member| member.wipe());
+            }
+            let first = self.get_reserved_slot(&mut table, first_id)?;
+            let addresses = (first.listen_address, first.advertised_address);
+            used_ports.insert(addresses.0.port());
+            for &id in ids {
+                let slot = table.slots.entry(id).or_insert(SlotState::new(id, addresses.0, addresses.1));
+                (slot.listen_address, slot.advertised_address) = addresses;
+                slot.set_target(certificate, None, ids.len() > 1);
+            }
         }
         self.change_table(|_| ());
-        self.shared.start_slots_in_parallel(slots);
+        let slots = enclaves.concat();
+        self.shared.start_slots_in_parallel(&slots);
         let deadline = Instant::now() + BOOT_TIMEOUT;
         slots.iter().map(|&id| self.wait_for_founder(id, deadline)).collect()
     }
@@ -182,12 +215,10 @@ impl Supervisor {
         loop {
             ensure!(table.drain_margins.is_none(), "the host is drained");
             let slot = table.slots.get(&id).with_context(|| format!("the founder of {id} was stopped"))?;
-            if let Some(enclave) =
-                slot.enclaves.iter().find(|enclave| slot.get_leave_cause(enclave).is_none())
-            {
-                let (enclave, address) = (enclave.clone(), slot.advertised_address);
+            if let Some(member) = slot.get_target_member() {
+                let (member, address) = (member.clone(), slot.advertised_address);
                 drop(table);
-                let (boot_key, evidence) = enclave.wait_for_attestation(deadline)?;
+                let (boot_key, evidence) = member.wait_for_attestation(id, deadline)?;
                 return Ok(Founder { slot: id, address, boot_key, evidence });
             }
             if let Some(cause) = table.get_crash_loop_cause(slot) {
@@ -198,8 +229,8 @@ impl Supervisor {
         }
     }
 
-    /// Makes the slots that `layout` gives this host the ones to run, and returns at once. Any other enclave
-    /// is asked to leave until it exits, or until a later layout needs it again.
+    /// Makes the slots that `layout` gives this host the ones to run, and returns at once. Any other member
+    /// is asked to leave until it ends, or until a later layout needs it again.
     pub(crate) fn apply_layout(&self, layout: &Layout) {
         self.announce_generation(layout.generation);
         let arrays = layout.arrays.iter().map(|array| (array.genesis.compute_id(), Arc::new(array.clone())));
@@ -216,19 +247,32 @@ impl Supervisor {
             if is_new {
                 self.reserve_standby_ports(&mut table.standby_ports, layout);
             }
-            let create_terms = |(id, _): (SlotId, _)| {
-                (id, LeaveTerms::new(layout, id, arrays[id.array].0, &self.config.name))
+            let create_policy = |(id, _): (SlotId, _)| {
+                (id, LeavePolicy::new(layout, id, arrays[id.array].0, &self.config.name))
             };
-            table.leave_terms = layout.iter_members().map(create_terms).collect();
+            table.leave_policies = layout.iter_members().map(create_policy).collect();
+            table.spare_address =
+                layout.spare_addresses.get(&self.config.name).map(|&advertised_address| SpareAddress {
+                    listen_address: self.get_listen_address(advertised_address),
+                    advertised_address,
+                });
+            table.enclave_limit = layout.enclave_limit;
+            // Only they know what an `AddressTranslator` has put behind an address.
+            let listen_addresses: BTreeMap<_, _> =
+                (table.slots.values().filter(|_| self.translator.is_some()))
+                    .map(|slot| (slot.advertised_address, slot.listen_address))
+                    .collect();
             for (id, member) in layout.iter_members().filter(|(id, _)| own_slots.contains(id)) {
-                let ip = if self.advertised_ip.is_some() { self.shared.ip } else { member.address.ip() };
-                let address = SocketAddr::new(ip, member.address.port());
+                let address = listen_addresses.get(&member.address).copied();
+                let address = address.unwrap_or_else(|| self.get_listen_address(member.address));
                 let slot = table.slots.entry(id).or_insert(SlotState::new(id, address, member.address));
                 if slot.advertised_address != member.address {
                     (slot.listen_address, slot.advertised_address) = (address, member.address);
                 }
-                slot.set_target(&member.certificate, Some(arrays[id.array].clone()));
+                slot.set_target(&member.certificate, Some(arrays[id.array].clone()), layout.is_shared());
             }
+            table.array_indexes = arrays.iter().map(|(array_id, _)| *array_id).zip(0..).collect();
+            table.identify_members();
         });
     }
 
@@ -242,7 +286,20 @@ impl Supervisor {
         }
     }
 
-    /// Asks every enclave to leave, with its array's entry of `margins`, and starts none until `undrain`.
+    /// Gives the adopted members of shared enclaves their slots, as `apply_layout` does, and changes nothing else.
+    pub(crate) fn identify_members(&self, layout: &Layout) {
+        let array_indexes = layout.arrays.iter().map(|array| array.genesis.compute_id()).zip(0..).collect();
+        let mut table = self.shared.table.lock();
+        table.array_indexes = array_indexes;
+        table.identify_members();
+    }
+
+    fn get_listen_address(&self, advertised_address: SocketAddr) -> SocketAddr {
+        let ip = if self.advertised_ip.is_some() { self.shared.ip } else { advertised_address.ip() };
+        SocketAddr::new(ip, advertised_address.port())
+    }
+
+    /// Asks every member to leave, with its array's entry of `margins`, and starts none until `undrain`.
     pub(crate) fn drain(&self, margins: BTreeMap<usize, u8>) {
         self.change_table(|table| table.drain_margins = Some(margins));
     }
@@ -254,12 +311,12 @@ impl Supervisor {
     /// Fails if an enclave of this host may run that it cannot adopt.
     pub(crate) fn count_running_enclaves(&self) -> Result<usize> {
         self.shared.adopt_enclaves()?;
-        Ok(self.shared.table.lock().slots.values().map(|slot| slot.enclaves.len()).sum())
+        Ok(self.shared.table.lock().iter_enclaves().count())
     }
 
     pub(crate) fn raise_min_release(&self, slots: &[SlotId], order: &MinReleaseOrder) {
-        for enclave in slots.iter().filter_map(|&id| self.get_enclave(id).ok()) {
-            enclave.raise_min_release(order);
+        for member in slots.iter().filter_map(|&id| self.get_member(id).ok()) {
+            member.raise_min_release(order);
         }
     }
 
@@ -293,21 +350,17 @@ impl Supervisor {
         self.shared.launcher.get_cpu_seconds()
     }
 
-    /// Erases every enclave of this host, and returns how many it saw exit. It fails if any may still run.
-    pub(crate) fn stop_all(&self) -> Result<usize> {
-        let adoption = self.shared.adopt_enclaves();
-        let guard = self.shared.start_lock.write();
-        let enclaves = self.shared.monitor.list_enclaves();
+    /// Forgets the layout, so that nothing starts any longer, and returns the enclaves that still run.
+    fn clear_slots(&self) -> Vec<Arc<enclave::Enclave>> {
+        let _guard = self.shared.start_lock.write();
         self.shared.table.lock().clear_slots();
-        drop(guard);
-        let exit_count = kill_enclaves(&enclaves)?;
-        adoption.map(|()| exit_count)
+        self.shared.monitor.list_enclaves()
     }
 
     /// Ends the supervisor's threads, and the enclaves only if they end with the host.
     pub(crate) fn shut_down(&self) {
         if !self.has_independent_enclaves() && !self.shared.is_stopping.load(Ordering::Relaxed) {
-            self.stop_all().ok();
+            erasure::kill_enclaves(&self.clear_slots()).ok();
         }
         self.shared.is_stopping.store(true, Ordering::Relaxed);
         self.change_table(SlotTable::clear_slots);
@@ -339,11 +392,10 @@ impl Supervisor {
             return PortReservation::reserve_address(SocketAddr::new(self.shared.ip, 0))
                 .context("cannot reserve a port");
         };
-        let taken: BTreeSet<_> = table.slots.values().map(|slot| slot.listen_address.port()).collect();
         let is_foreign = |port| {
             !table.standby_ports.contains(port) && PortLock::is_held(SocketAddr::new(self.shared.ip, port))
         };
-        let is_taken = |port| taken.contains(&port) || is_foreign(port);
+        let is_taken = |port| table.ports.contains_key(&port) || is_foreign(port);
         let is_reserved = |port| is_taken(port) || table.standby_ports.contains(port);
         // A member needs a port more than a free standby does.
         PortReservation::reserve_in_range(self.shared.ip, ports.clone(), is_reserved)
@@ -358,13 +410,6 @@ impl Supervisor {
             }
         }
     }
-}
-
-/// Returns the number of `enclaves` once the monitor has recorded all their exits.
-fn kill_enclaves(enclaves: &[Arc<Enclave>]) -> Result<usize> {
-    let exit_count = kill_processes(&Vec::from_iter(enclaves.iter().map(|enclave| &enclave.process)))?;
-    enclaves.iter().for_each(|enclave| enclave.kill());
-    Ok(exit_count)
 }
 
 impl Drop for Supervisor {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 
-use super::enclave::Enclave;
+use super::enclave::{Enclave, HostedMember};
 use super::launcher::Launcher;
 
 const MAX_EVENTS: usize = 256;
@@ -41,7 +41,7 @@ impl Source {
     /// Returns false once the source has ended.
     fn read_output(self, enclave: &Enclave, launcher: &Launcher) -> bool {
         match self {
-            Self::Responses => enclave.read_responses(launcher),
+            Self::Responses => enclave.read_responses(&launcher.platform_key),
             Self::Log => enclave.forward_log(),
             Self::Exit => false,
         }
@@ -78,8 +78,19 @@ impl Monitor {
         self.enclaves.lock().values().cloned().collect()
     }
 
+    /// Returns the members of all enclaves, with or without a slot.
+    pub fn list_members(&self) -> Vec<HostedMember> {
+        self.list_enclaves().iter().flat_map(Enclave::list_members).collect()
+    }
+
     /// Waits for one batch of events. `handle_exit` gets each exited enclave, which it must reap.
-    pub fn handle_events(&self, launcher: &Launcher, handle_exit: impl Fn(&Arc<Enclave>)) {
+    /// `handle_news` gets each one whose members or listeners have changed.
+    pub fn handle_events(
+        &self,
+        launcher: &Launcher,
+        handle_exit: impl Fn(&Arc<Enclave>),
+        handle_news: impl Fn(&Arc<Enclave>),
+    ) {
         let mut events = Vec::with_capacity(MAX_EVENTS);
         // It fails only if it is interrupted.
         epoll::wait(&self.epoll, spare_capacity(&mut events), Some(&WAIT_TIMEOUT)).ok();
@@ -95,6 +106,8 @@ impl Monitor {
             // Last, so that an exit is reported again after a panic.
             if !source.read_output(&enclave, launcher) {
                 epoll::delete(&self.epoll, source.get_descriptor(&enclave)).ok();
+            } else if enclave.take_news() {
+                handle_news(&enclave);
             }
         }
     }

@@ -20,11 +20,11 @@ pub(crate) struct VoterChallenge {
 
 impl Supervisor {
     pub(crate) fn collect_voter_challenges(&self, arrays: &BTreeSet<usize>) -> Vec<VoterChallenge> {
-        let (start, mut enclaves) = (Instant::now(), self.shared.monitor.list_enclaves());
-        enclaves.retain(|enclave| arrays.contains(&enclave.label.id.array));
-        enclaves.iter().for_each(|enclave| enclave.request_status());
+        let (start, mut members) = (Instant::now(), self.shared.monitor.list_members());
+        members.retain(|member| member.get_id().is_some_and(|id| arrays.contains(&id.array)));
+        members.iter().for_each(|member| member.request_status());
         let statuses =
-            enclaves.iter().filter_map(|enclave| enclave.wait_for_status(start, start + STATUS_TIMEOUT));
+            members.iter().filter_map(|member| member.wait_for_status(start, start + STATUS_TIMEOUT));
         Vec::from_iter(statuses.filter(|status| status.member.role == Role::Voter).map(|status| {
             VoterChallenge {
                 array_id: status.array_id,
@@ -36,11 +36,11 @@ impl Supervisor {
     }
 
     pub(crate) fn deliver_recover_orders(&self, orders: &[RecoverOrder]) {
-        for enclave in self.shared.monitor.list_enclaves() {
-            let key = enclave.get_key();
+        for member in self.shared.monitor.list_members() {
+            let key = member.get_key();
             let is_receiver =
                 |order: &&RecoverOrder| order.challenges.iter().any(|&(other, _)| Some(other) == key);
-            orders.iter().filter(is_receiver).for_each(|order| enclave.request_recovery(order));
+            orders.iter().filter(is_receiver).for_each(|order| member.request_recovery(order));
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use ramvault_enclave::control::EnclaveStatus;
 use ramvault_protocol::{PrefillKind, PrefillStage, Role};
 
-use super::enclave::Enclave;
+use super::enclave::HostedMember;
 use super::table::SlotTable;
 use crate::{ArrayLayout, ArrayRole, SlotId};
 
@@ -61,12 +61,13 @@ impl RepairShare {
 
 /// A member that is not known to vote.
 pub(super) struct Joiner {
-    pub enclave: Arc<Enclave>,
+    pub id: SlotId,
+    pub member: HostedMember,
     pub array: Arc<ArrayLayout>,
     pub progress: RefillProgress,
 }
 
-/// What the budget needs of an enclave's last status.
+/// What the budget needs of a member's last status.
 #[derive(Clone, Copy, Default)]
 pub(super) struct RefillProgress {
     range_count: u32,
@@ -121,7 +122,7 @@ fn select_joiners(mut candidates: Vec<Candidate>, array_count: usize) -> BTreeSe
 }
 
 struct Grant {
-    pid: u32,
+    member: HostedMember,
     range_limit: u32,
     range_count: u32,
     /// When the joiner appeared, got a limit above 0, or last received a range under such a limit.
@@ -137,13 +138,11 @@ pub(super) struct RepairBudget {
 impl RepairBudget {
     /// Sends the joiners their limits, and returns when to call again, or `None` if there is no joiner.
     pub fn update_limits(&mut self, table: &SlotTable, now: Instant) -> Option<Instant> {
-        let joiners: BTreeMap<_, _> =
-            table.iter_joiners().map(|joiner| (joiner.enclave.label.id, joiner)).collect();
-        self.grants
-            .retain(|id, grant| joiners.get(id).is_some_and(|joiner| joiner.enclave.pid() == grant.pid));
-        let candidates = joiners.iter().filter_map(|(&id, Joiner { enclave, array, progress })| {
+        let joiners: BTreeMap<_, _> = table.iter_joiners().map(|joiner| (joiner.id, joiner)).collect();
+        self.grants.retain(|id, grant| joiners.get(id).is_some_and(|joiner| joiner.member == grant.member));
+        let candidates = joiners.iter().filter_map(|(&id, Joiner { member, array, progress, .. })| {
             let grant = self.grants.entry(id).or_insert(Grant {
-                pid: enclave.pid(),
+                member: member.clone(),
                 range_limit: 0,
                 range_count: 0,
                 progress_time: now,
@@ -185,7 +184,7 @@ impl RepairBudget {
             if std::mem::replace(&mut grant.range_limit, range_limit) != range_limit
                 || grant.status_time <= now
             {
-                joiners[id].enclave.limit_refill(range_limit);
+                joiners[id].member.limit_refill(range_limit);
                 // A waiting or stalled joiner changes ever more rarely.
                 let idle_time = now - grant.progress_time;
                 let interval =

@@ -1,4 +1,4 @@
-//! One slot of a host: what it should run, what it runs, and when it starts a blank enclave.
+//! One slot of a host: what it should run, its members, and when it starts a blank one.
 
 use std::net::SocketAddr;
 use std::os::unix::process::ExitStatusExt;
@@ -7,21 +7,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_channel::ReleaseCertificate;
-use ramvault_protocol::{ArrayId, Role};
+use ramvault_protocol::ArrayId;
 
 use super::dead_members::DeadMembers;
 use super::discovery::EnclaveLabel;
-use super::enclave::Enclave;
+use super::enclave::HostedMember;
 use super::leave::LeaveCause;
 use super::successor::ReplacementMethod;
-use crate::system::PortLock;
-use crate::{ArrayLayout, ArrayRole, PortReservation, SlotId};
+use crate::{ArrayLayout, ArrayRole, SlotId};
 
-/// An enclave that fails sooner than this after its start has crashed.
+/// A member that fails sooner than this after its start has crashed.
 const MIN_HEALTHY_UPTIME: Duration = Duration::from_secs(2);
 /// More consecutive crashes than this are a crash loop.
 const IMMEDIATE_RESTART_COUNT: u32 = 3;
-/// More consecutive exits than this, each before the enclave was a settled voter, are an exit loop.
+/// More consecutive exits than this, each before the member was a settled voter, are an exit loop.
 const MAX_EARLY_EXIT_COUNT: u32 = 8;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
@@ -45,9 +44,8 @@ fn describe_exit_loop(last_status: Option<ExitStatus>) -> &'static str {
     }
 }
 
-fn is_settled_voter(enclave: &Enclave) -> bool {
-    enclave.get_uptime() >= MIN_HEALTHY_UPTIME
-        && enclave.read_last_status(|status| status.member.role) == Some(Role::Voter)
+fn is_settled_voter(member: &HostedMember) -> bool {
+    member.get_uptime() >= MIN_HEALTHY_UPTIME && member.is_voter()
 }
 
 pub(super) enum Intent {
@@ -62,6 +60,8 @@ pub(super) enum Intent {
 pub(super) struct Target {
     pub certificate: ReleaseCertificate,
     pub label: EnclaveLabel,
+    /// Whether its member starts in an enclave that other slots may share.
+    pub is_shared: bool,
     /// Absent for a founder until its volume has a layout.
     pub array: Option<(ArrayId, Arc<ArrayLayout>)>,
 }
@@ -75,13 +75,13 @@ impl Target {
         self.array.as_ref().is_some_and(|(_, array)| !array.standbys.is_empty())
     }
 
-    pub fn may_share_array(&self, enclave: &Enclave) -> bool {
-        let array_ids = self.array.as_ref().zip(enclave.get_array_id());
+    pub fn may_share_array(&self, member: &HostedMember) -> bool {
+        let array_ids = self.array.as_ref().zip(member.get_array_id());
         array_ids.is_none_or(|((expected, _), actual)| *expected == actual)
     }
 
-    pub fn is_served_by(&self, enclave: &Enclave) -> bool {
-        self.label == enclave.label && self.may_share_array(enclave)
+    pub fn is_served_by(&self, member: &HostedMember) -> bool {
+        member.enclave.get_view().serves_target(self.label) && self.may_share_array(member)
     }
 }
 
@@ -89,19 +89,15 @@ pub(super) struct SlotState {
     pub id: SlotId,
     pub advertised_address: SocketAddr,
     pub listen_address: SocketAddr,
-    /// A port cannot be reserved while an adopted enclave listens on it.
-    pub reservation: Option<PortReservation>,
-    /// Held while no enclave listens, as during a drain.
-    port_lock: Option<PortLock>,
     pub intent: Intent,
-    /// More than one while a successor fills, or if an enclave was adopted after another had started.
-    pub enclaves: Vec<Arc<Enclave>>,
+    /// More than one while a successor fills, or if a member was adopted after another had started.
+    pub members: Vec<HostedMember>,
     pub replacement_method: ReplacementMethod,
     /// The earliest time of the next start.
     pub start_time: Instant,
     pub start_count: u64,
     pub dead_members: DeadMembers,
-    /// Set only by fault tests, until the next target: as on a hostile host, its enclaves replace any silent member.
+    /// Set only by fault tests, until the next target: as on a hostile host, its members replace any silent member.
     pub omits_dead_members: bool,
     /// Consecutive crashes, and the cause of the last.
     crash_count: u32,
@@ -118,10 +114,8 @@ impl SlotState {
             id,
             advertised_address,
             listen_address,
-            reservation: None,
-            port_lock: None,
             intent: Intent::Keep,
-            enclaves: Vec::new(),
+            members: Vec::new(),
             replacement_method: ReplacementMethod::default(),
             start_time: Instant::now(),
             start_count: 0,
@@ -143,71 +137,63 @@ impl SlotState {
         &mut self,
         certificate: &ReleaseCertificate,
         array: Option<(ArrayId, Arc<ArrayLayout>)>,
+        is_shared: bool,
     ) {
-        let label = EnclaveLabel::new(self.id, certificate, self.listen_address);
+        let label = EnclaveLabel::new(certificate, self.listen_address);
         if self.get_target().is_none_or(|target| target.label != label) {
             (self.crash_count, self.start_time) = (0, Instant::now());
             (self.replacement_method, self.early_exit_count) = Default::default();
         }
         self.omits_dead_members = false;
-        self.intent = Intent::Run(Target { certificate: certificate.clone(), label, array });
-        self.reserve_port();
+        self.intent = Intent::Run(Target { certificate: certificate.clone(), label, is_shared, array });
     }
 
-    /// If the port is taken, the enclave fails to listen, and is restarted with backoff.
-    pub fn reserve_port(&mut self) {
-        if self.reservation.as_ref().is_none_or(|reservation| reservation.address() != self.listen_address) {
-            self.reservation = PortReservation::reserve_address(self.listen_address).ok();
-        }
-    }
-
-    /// It fails for the port of a standby, which has its own lock.
-    pub fn update_port_lock(&mut self) {
-        let previous = self.port_lock.take();
-        if self.enclaves.is_empty() {
-            let current = previous.filter(|lock| lock.address == self.listen_address);
-            self.port_lock = current.or_else(|| PortLock::acquire(self.listen_address).ok());
-        }
-    }
-
-    /// Returns why the layout needs `enclave` to leave.
-    pub fn get_leave_cause(&self, enclave: &Enclave) -> Option<LeaveCause> {
+    /// Returns why the layout needs `member` to leave.
+    pub fn get_leave_cause(&self, member: &HostedMember) -> Option<LeaveCause> {
         match &self.intent {
             Intent::Keep => None,
-            Intent::Run(target) => (!target.is_served_by(enclave)).then_some(LeaveCause::Replaced),
+            Intent::Run(target) => (!target.is_served_by(member)).then_some(LeaveCause::Replaced),
             Intent::Vacate => Some(LeaveCause::Moved),
         }
     }
 
-    /// Returns why the last start failed, while starts keep failing. `enclave` is the result of the last one.
-    pub fn get_start_failure_cause(&self, enclave: Option<&Arc<Enclave>>) -> Option<&str> {
-        let is_recovered = enclave.is_some_and(|enclave| enclave.get_uptime() >= MIN_HEALTHY_UPTIME);
+    /// Returns why the last start failed, while starts keep failing. `member` is the result of the last one.
+    pub fn get_start_failure_cause(&self, member: Option<&HostedMember>) -> Option<&str> {
+        let is_recovered = member.is_some_and(|member| member.get_uptime() >= MIN_HEALTHY_UPTIME);
         (self.crash_count > IMMEDIATE_RESTART_COUNT && !is_recovered).then_some(&self.crash_cause)
     }
 
-    /// Returns the cause while the slot's enclaves keep exiting, until one is a settled voter.
+    /// Returns the cause while the slot's members keep ending, until one is a settled voter.
     pub fn get_exit_loop_cause(&self) -> Option<&'static str> {
-        let is_recovered = || self.enclaves.iter().any(|enclave| is_settled_voter(enclave));
+        let is_recovered = || self.members.iter().any(is_settled_voter);
         (self.early_exit_count > MAX_EARLY_EXIT_COUNT && !is_recovered())
             .then_some(describe_exit_loop(self.last_exit_status))
     }
 
-    /// Schedules the start that follows an exit that the host did not ask for.
-    pub fn handle_failure(&mut self, enclave: &Enclave, status: Option<ExitStatus>) {
+    /// Schedules the start that follows an end that the host did not ask for. `status` is that of an exited enclave.
+    pub fn handle_failure(&mut self, member: &HostedMember, status: Option<ExitStatus>) {
         self.last_exit_status = status;
         self.early_exit_count =
-            if is_settled_voter(enclave) { 0 } else { self.early_exit_count.saturating_add(1) };
+            if is_settled_voter(member) { 0 } else { self.early_exit_count.saturating_add(1) };
         if self.early_exit_count > MAX_EARLY_EXIT_COUNT && self.get_target().is_some_and(Target::has_standbys)
         {
             // Each `Join` would begin a new occupancy, for which a standby must start over.
             self.dead_members = DeadMembers::default();
         }
+        self.schedule_restart(member.get_refusal(), status, member.get_uptime());
+    }
+
+    /// Counts a crash if the slot's member, or the shared enclave that it would have got, failed after a short `uptime`.
+    pub fn schedule_restart(
+        &mut self,
+        refusal: Option<String>,
+        status: Option<ExitStatus>,
+        uptime: Duration,
+    ) {
         // A kill from outside says nothing about the next start, however often it happens.
         let crash_status = status.filter(|status| status.signal() != Some(libc::SIGKILL));
-        match enclave.get_refusal().or(crash_status.map(|status| status.to_string())) {
-            Some(cause) if enclave.get_uptime() < MIN_HEALTHY_UPTIME => {
-                self.record_crash(cause, Duration::ZERO)
-            }
+        match refusal.or(crash_status.map(|status| status.to_string())) {
+            Some(cause) if uptime < MIN_HEALTHY_UPTIME => self.record_crash(cause, Duration::ZERO),
             _ => (self.crash_count, self.start_time) = (0, Instant::now()),
         }
     }

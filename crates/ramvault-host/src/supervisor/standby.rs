@@ -1,8 +1,7 @@
-//! The supervisor's part in healing: the ports of standbys, and what its enclaves are doing.
+//! The supervisor's part in healing: the ports of standbys, and what its members are doing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -11,7 +10,7 @@ use ramvault_protocol::{ArrayId, PrefillStage, Role};
 
 use super::replaced_members::may_kill_after_swap;
 use super::slot::SlotState;
-use super::{Enclave, RepairShare, Supervisor};
+use super::{HostedMember, RepairShare, Supervisor};
 use crate::standby::{FillProgress, SlotActivity, Stage, StallReport};
 use crate::system::{PortLock, check_descriptor_limit};
 use crate::{Layout, PortReservation, SlotId};
@@ -66,10 +65,10 @@ fn get_stage(status: &EnclaveStatus, read_quorum: usize) -> Stage {
 /// See [`SlotActivity::responsive_stage`].
 fn find_responsive_stage(slot: &SlotState, read_quorum: usize) -> Option<Stage> {
     let (unresponsive, responsive): (Vec<_>, Vec<_>) =
-        slot.enclaves.iter().partition(|enclave| enclave.is_unresponsive());
-    let stages = responsive.into_iter().filter_map(|enclave| {
-        let stage = enclave.read_last_status(|status| get_stage(status, read_quorum))?;
-        let can_bind_port = unresponsive.iter().all(|other| may_kill_after_swap(other, enclave));
+        slot.members.iter().partition(|member| member.is_unresponsive());
+    let stages = responsive.into_iter().filter_map(|member| {
+        let stage = member.read_last_status(|status| get_stage(status, read_quorum))?;
+        let can_bind_port = unresponsive.iter().all(|other| may_kill_after_swap(other, member));
         let can_finish = stage != Stage::Filling || slot.get_exit_loop_cause().is_none();
         (stage.is_member() || (can_bind_port && can_finish)).then_some(stage)
     });
@@ -77,12 +76,16 @@ fn find_responsive_stage(slot: &SlotState, read_quorum: usize) -> Option<Stage> 
 }
 
 impl Supervisor {
-    /// Reserves the ports of this host's standbys in `layout`, and no others.
+    /// Reserves the ports of this host's standbys and of its spare address in `layout`, and no others.
     pub(super) fn reserve_standby_ports(&self, ports: &mut StandbyPorts, layout: &Layout) {
         let standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
         let reserve_port =
             |port| (port, PortReservation::reserve_address(SocketAddr::new(self.shared.ip, port)).ok());
-        ports.assigned = standbys.map(|(_, standby)| reserve_port(standby.address.port())).collect();
+        let addresses = standbys
+            .map(|(_, standby)| &standby.address)
+            .chain(layout.spare_addresses.get(&self.config.name));
+        ports.assigned =
+            BTreeSet::from_iter(addresses.map(SocketAddr::port)).into_iter().map(reserve_port).collect();
         ports.pending.clear();
         ports.update_locks(self.shared.ip);
     }
@@ -92,7 +95,7 @@ impl Supervisor {
         let mut table = self.shared.table.lock();
         table.standby_ports.pending.clear();
         table.standby_ports.update_locks(self.shared.ip);
-        let used_count = table.slots.len() + table.standby_ports.assigned.len();
+        let used_count = table.ports.len() + table.standby_ports.assigned.len();
         while let index = table.standby_ports.pending.len()
             && index < count
             && check_descriptor_limit(used_count + index + 1).is_ok()
@@ -113,7 +116,7 @@ impl Supervisor {
             .collect()
     }
 
-    /// Goes by each enclave's last status, and asks those that do not vote for a new one.
+    /// Goes by each member's last status, and asks those that do not vote for a new one.
     pub(crate) fn list_activities(&self) -> Vec<SlotActivity> {
         let table = self.shared.table.lock();
         // In a mass restart, the wait for a start can exceed the grace period.
@@ -123,13 +126,13 @@ impl Supervisor {
         let describe_slot = |slot: &SlotState| {
             let array = slot.get_target().and_then(|target| target.array.as_ref());
             let read_quorum = array.map_or(0, |(_, array)| array.genesis.geometry.read_quorum());
-            let stages = slot.enclaves.iter().map(|enclave| {
-                let stage = enclave.read_last_status(|status| get_stage(status, read_quorum));
+            let stages = slot.members.iter().map(|member| {
+                let stage = member.read_last_status(|status| get_stage(status, read_quorum));
                 if stage != Some(Stage::Voter) {
-                    enclave.request_status();
+                    member.request_status();
                 }
-                // An adopted enclave that has not answered may be a paused voter.
-                stage.unwrap_or(if enclave.is_adopted() { Stage::Voter } else { Stage::Stalled })
+                // An adopted member that has not answered may be a paused voter.
+                stage.unwrap_or(if member.is_adopted() { Stage::Voter } else { Stage::Stalled })
             });
             let empty_stage = if startable_ids.contains(&slot.id) { Stage::Filling } else { Stage::Stalled };
             let stage = match stages.max().or(array.map(|_| empty_stage))? {
@@ -138,45 +141,47 @@ impl Supervisor {
                 stage => stage,
             };
             let read_min_release =
-                |enclave: &Arc<Enclave>| enclave.read_last_status(|status| status.member.record.min_release);
-            let member = slot.get_member_enclave();
+                |member: &HostedMember| member.read_last_status(|status| status.member.record.min_release);
+            let member = slot.get_current_member();
             Some(SlotActivity {
                 id: slot.id,
                 port: slot.listen_address.port(),
                 stage,
                 responsive_stage: find_responsive_stage(slot, read_quorum),
                 min_release: member.and_then(read_min_release).unwrap_or(0),
-                join_segment: member.and_then(|enclave| enclave.get_join_segment()),
-                fill_progress: match slot.get_target_enclave() {
-                    Some(enclave) => enclave.get_fill_progress(),
+                join_segment: member.and_then(|member| member.get_join_segment()),
+                fill_progress: match slot.get_target_member() {
+                    Some(member) => member.get_fill_progress(),
                     None => Some(FillProgress { range_count: 0, is_waiting: true }),
                 },
-                stall_report: member
-                    .and_then(|enclave| enclave.read_last_status(StallReport::from_status)?),
+                stall_report: member.and_then(|member| member.read_last_status(StallReport::from_status)?),
             })
         };
         table.slots.values().filter_map(describe_slot).collect()
     }
 
-    /// Returns once the enclaves of `slots` have sent a new status, or have had their time to.
+    /// Returns once the members of `slots` have sent a new status, or have had their time to.
     pub(crate) fn refresh_statuses(&self, slots: impl Iterator<Item = SlotId>) {
         let start = Instant::now();
-        for enclave in slots.filter_map(|id| self.get_enclave(id).ok()) {
-            enclave.wait_for_status(start, start + STATUS_TIMEOUT);
+        for member in slots.filter_map(|id| self.get_member(id).ok()) {
+            member.wait_for_status(start, start + STATUS_TIMEOUT);
         }
     }
 
-    /// Asks the enclaves whose last status is old for a new one, and marks those that have long failed to answer.
+    /// Asks the members whose last status is old for a new one, and marks the enclaves that have long failed to answer.
     pub(crate) fn poll_enclaves(&self, grace_period: Duration) {
         let mut request_count = 0;
-        for slot in self.shared.table.lock().slots.values() {
+        let table = self.shared.table.lock();
+        table
+            .iter_enclaves()
+            .for_each(|enclave| enclave.check_responsiveness(2 * grace_period + UNRESPONSIVE_MARGIN));
+        for slot in table.slots.values() {
             let has_standbys = slot.get_target().is_some_and(|target| target.has_standbys());
             let max_age = if has_standbys { grace_period / POLLS_PER_GRACE_PERIOD } else { grace_period };
-            for enclave in &slot.enclaves {
-                enclave.check_responsiveness(2 * grace_period + UNRESPONSIVE_MARGIN);
+            for member in &slot.members {
                 let max_age = if request_count < POLL_BATCH_SIZE { max_age } else { 2 * max_age };
-                if !enclave.has_recent_status(max_age) && enclave.get_uptime() >= max_age {
-                    enclave.request_status();
+                if !member.has_recent_status(max_age) && member.get_uptime() >= max_age {
+                    member.request_status();
                     request_count += 1;
                 }
             }
@@ -187,12 +192,13 @@ impl Supervisor {
         self.shared.table.lock().repair_share = share;
     }
 
-    /// Fails if an enclave that may hold shards does not report one of `array_ids`.
+    /// Fails if a member that may hold shards does not report one of `array_ids`.
     pub(crate) fn check_array_ids(&self, array_ids: &[ArrayId]) -> Result<()> {
         self.shared.adopt_enclaves()?;
-        let enclaves = self.shared.monitor.list_enclaves();
-        let others = enclaves.iter().filter(|enclave| {
-            enclave.may_hold_shards() && enclave.get_array_id().is_none_or(|id| !array_ids.contains(&id))
+        self.check_shared_enclaves_answer()?;
+        let members = self.shared.monitor.list_members();
+        let others = members.iter().filter(|member| {
+            member.may_hold_shards() && member.get_array_id().is_none_or(|id| !array_ids.contains(&id))
         });
         let count = others.count();
         ensure!(

@@ -8,10 +8,13 @@ use std::time::{Duration, Instant};
 use parking_lot::RwLock;
 use ramvault_channel::Measurement;
 use ramvault_enclave::control::EnclaveStatus;
+use ramvault_protocol::ArrayId;
 
-use super::enclave::Enclave;
-use super::leave_rule::{LeaveTerms, create_cancellation};
+use super::discovery::EnclaveLabel;
+use super::enclave::{Enclave, HostedMember, SpareAddress};
+use super::leave_rule::{LeavePolicy, create_cancellation};
 use super::memory::MemorySurvey;
+use super::ports::Port;
 use super::repair_budget::{Joiner, RepairShare};
 use super::slot::{Intent, SlotState};
 use super::standby::StandbyPorts;
@@ -33,8 +36,17 @@ pub(super) struct BuildError {
 #[derive(Default)]
 pub(super) struct SlotTable {
     pub slots: BTreeMap<SlotId, SlotState>,
+    /// Those of the slots and of the enclaves, by number. The enclaves of clones are in none.
+    pub ports: BTreeMap<u16, Port>,
+    /// The layout's arrays. A shared enclave knows its members only by their array's id.
+    pub array_indexes: HashMap<ArrayId, usize>,
+    pub spare_address: Option<SpareAddress>,
+    /// The port whose next enclave may start at `spare_address`.
+    pub spare_user: Option<u16>,
+    /// The layout's. The enclave at `spare_address` is one more.
+    pub enclave_limit: Option<usize>,
     /// For every slot of the layout. Empty without a layout.
-    pub leave_terms: BTreeMap<SlotId, LeaveTerms>,
+    pub leave_policies: BTreeMap<SlotId, LeavePolicy>,
     /// That of the layout.
     pub generation: Option<u64>,
     /// When the starter thread last looked for an empty slot.
@@ -53,18 +65,62 @@ pub(super) struct SlotTable {
 }
 
 impl SlotTable {
-    /// Adds a process to its slot. The slot is missing if the layout omits it, or if there is no layout yet.
-    pub fn add_enclave(&mut self, enclave: Arc<Enclave>) {
-        let (id, address) = (enclave.label.id, enclave.listen_address());
+    pub fn add_enclave(&mut self, enclave: &Arc<Enclave>) {
+        self.ports.entry(enclave.label.port).or_default().enclaves.insert(0, enclave.clone());
+        self.synchronize_members(enclave, None);
+    }
+
+    /// Gives each member of `enclave` its slot, and takes it from those that have ended. `status` is that of its exit.
+    pub fn synchronize_members(&mut self, enclave: &Arc<Enclave>, status: Option<ExitStatus>) {
+        for member in enclave.list_unhandled_members() {
+            let Some(id) = member.resolve_id(|array_id| self.array_indexes.get(&array_id).copied()) else {
+                continue;
+            };
+            if member.has_exited() {
+                self.remove_member(id, &member, status);
+            } else if self.slots.get(&id).is_none_or(|slot| !slot.members.contains(&member)) {
+                self.add_member(id, member);
+            }
+        }
+    }
+
+    /// The slot is missing if the layout omits it, or if there is no layout yet.
+    fn add_member(&mut self, id: SlotId, member: HostedMember) {
+        let address = member.listen_address();
         let slot = self.slots.entry(id).or_insert_with(|| {
             let mut slot = SlotState::new(id, address, address);
-            slot.intent = if self.leave_terms.is_empty() { Intent::Keep } else { Intent::Vacate };
+            slot.intent = if self.leave_policies.is_empty() { Intent::Keep } else { Intent::Vacate };
             slot
         });
         slot.start_count += 1;
-        // Among equals the first counts as the member, and one that was adopted late holds the shards.
-        slot.enclaves.insert(0, enclave);
+        // Among equals the first counts as the current member, and one that was adopted late holds the shards.
+        slot.members.insert(0, member);
         self.update_slot(&self.slots[&id]);
+    }
+
+    fn remove_member(&mut self, id: SlotId, member: &HostedMember, status: Option<ExitStatus>) {
+        let is_planned =
+            self.slots.get(&id).is_some_and(|slot| self.get_pending_leave(slot, member).is_some());
+        // A member that ended before its adoption waits for the first layout to create its slot.
+        if self.slots.contains_key(&id) || self.generation.is_some() {
+            member.mark_end_handled();
+        }
+        let Some(slot) = self.slots.get_mut(&id) else { return };
+        member.get_key().into_iter().for_each(|key| slot.dead_members.record_exit(key));
+        let Some(index) = slot.members.iter().position(|other| other == member) else { return };
+        slot.members.remove(index);
+        if !is_planned {
+            slot.handle_failure(member, status);
+        }
+        if matches!(slot.intent, Intent::Vacate) && slot.members.is_empty() {
+            self.slots.remove(&id);
+        }
+    }
+
+    /// Calls `synchronize_members` for every shared enclave.
+    pub fn identify_members(&mut self) {
+        let enclaves = Vec::from_iter(self.iter_enclaves().filter(|enclave| enclave.is_shared()).cloned());
+        enclaves.iter().for_each(|enclave| self.synchronize_members(enclave, None));
     }
 
     pub fn set_build_checks(&mut self, checks: Vec<(Measurement, anyhow::Result<()>)>) {
@@ -76,36 +132,37 @@ impl SlotTable {
         self.build_checks = checks.into_iter().map(convert_check).collect();
     }
 
-    fn get_build_error(&self, slot: &SlotState) -> Option<&BuildError> {
+    pub fn get_build_error(&self, slot: &SlotState) -> Option<&BuildError> {
         self.build_checks.get(&slot.get_target()?.certificate.measurement)?.as_ref().err()
     }
 
-    /// Returns why `slot` has no working enclave, once that is unlikely to pass by itself.
+    /// Returns why `slot` has no working member, once that is unlikely to pass by itself.
     pub fn get_crash_loop_cause<'a>(&'a self, slot: &'a SlotState) -> Option<&'a str> {
-        if slot.enclaves.is_empty()
+        if slot.members.is_empty()
             && self.starter_progress_time.is_some_and(|time| time.elapsed() >= STARTER_TIMEOUT)
         {
             return Some("the thread that starts enclaves is blocked; check the host's file system");
         }
-        match self.get_build_error(slot).filter(|_| slot.enclaves.is_empty()) {
+        match self.get_build_error(slot).filter(|_| slot.members.is_empty()) {
             Some(error) => (error.first_seen_at.elapsed() >= BUILD_RECOVERY_TIMEOUT).then_some(&error.cause),
             None => {
-                let enclave = slot.get_member_enclave();
+                let member = slot.get_current_member();
                 // The failures of a successor say nothing about the incumbent.
-                let is_incumbent = enclave.is_some_and(|enclave| slot.get_leave_cause(enclave).is_some());
-                slot.get_start_failure_cause(enclave).or(slot.get_exit_loop_cause()).filter(|_| !is_incumbent)
+                let is_incumbent = member.is_some_and(|member| slot.get_leave_cause(member).is_some());
+                slot.get_start_failure_cause(member).or(slot.get_exit_loop_cause()).filter(|_| !is_incumbent)
             }
         }
     }
 
-    /// Forgets the layout. A drain continues.
+    /// Forgets the layout. A drain continues, and the enclaves stay known until they exit.
     pub fn clear_slots(&mut self) {
         let (drain_margins, memory_limit_bytes) = (self.drain_margins.take(), self.memory_limit_bytes);
-        let memory_survey = self.memory_survey.clone();
-        *self = Self { drain_margins, memory_limit_bytes, memory_survey, ..Self::default() };
+        let (memory_survey, mut ports) = (self.memory_survey.clone(), std::mem::take(&mut self.ports));
+        ports.retain(|_, port| !port.enclaves.is_empty());
+        *self = Self { ports, drain_margins, memory_limit_bytes, memory_survey, ..Self::default() };
     }
 
-    /// Returns why the target of `slot` could not replace an enclave that leaves.
+    /// Returns why the target of `slot` could not replace a member that leaves.
     pub fn find_build_obstacle(&self, slot: &SlotState) -> Option<String> {
         match self.build_checks.get(&slot.get_target()?.certificate.measurement) {
             Some(Ok(())) => None,
@@ -114,82 +171,98 @@ impl SlotTable {
         }
     }
 
-    /// Sends every enclave what it lacks, and repeats the requests to leave.
+    /// Sends every member what it lacks, and repeats the requests to leave.
     pub fn update_enclaves(&mut self) {
-        self.slots.retain(|_, slot| !(matches!(slot.intent, Intent::Vacate) && slot.enclaves.is_empty()));
-        self.slots.values_mut().for_each(SlotState::update_port_lock);
+        self.slots.retain(|_, slot| !(matches!(slot.intent, Intent::Vacate) && slot.members.is_empty()));
+        self.update_ports();
         self.choose_replacement_methods();
         self.slots.values().for_each(|slot| self.update_slot(slot));
     }
 
     fn update_slot(&self, slot: &SlotState) {
-        for enclave in &slot.enclaves {
-            let leave = self.get_pending_leave(slot, enclave);
-            if leave.is_some() && enclave.kill_if_unassigned() {
+        for member in &slot.members {
+            let leave = self.get_pending_leave(slot, member);
+            if leave.is_some() && member.end_if_unassigned() {
                 continue;
             }
-            let mut is_cancelled = self.is_memory_overcommitted && slot.is_filling_successor(enclave);
+            let mut is_cancelled = self.is_memory_overcommitted && slot.is_filling_successor(member);
             if let Some((array_id, array)) = slot.get_target().and_then(|target| target.array.as_ref())
-                && enclave.get_array_id().is_none_or(|actual| actual == *array_id)
+                && member.get_array_id().is_none_or(|actual| actual == *array_id)
             {
-                enclave.set_array(array, (!slot.omits_dead_members).then_some(&slot.dead_members));
-                is_cancelled |= enclave.is_obsolete_standby(array);
+                member.set_array(
+                    array,
+                    (!slot.omits_dead_members).then_some(&slot.dead_members),
+                    self.spare_address,
+                );
+                is_cancelled |= member.is_obsolete_standby(array);
             }
-            let request = leave.and_then(|leave| self.create_leave_request(enclave, leave));
-            enclave.set_leave_request(request.or(is_cancelled.then(create_cancellation)));
+            let request = leave.and_then(|leave| self.create_leave_request(slot.id, member, leave));
+            member.set_leave_request(request.or(is_cancelled.then(create_cancellation)));
         }
-        slot.remove_surplus_enclaves();
+        slot.remove_surplus_members();
     }
 
-    /// Returns the slots that need a blank enclave and have its build, some of them only after a backoff.
+    /// Returns whether `slot` needs a blank member and has its build, possibly only after a backoff.
+    pub fn needs_member(&self, slot: &SlotState) -> bool {
+        self.drain_margins.is_none()
+            && (slot.members.is_empty() || slot.should_start_successor())
+            && slot.get_target().is_some()
+            && self.get_build_error(slot).is_none()
+            && !(self.is_memory_overcommitted && slot.has_never_started())
+    }
+
+    /// Returns the slots that need a blank member and have a site for it.
     pub fn iter_empty_slots(&self) -> impl Iterator<Item = &SlotState> {
-        let slots = self.slots.values().filter(|_| self.drain_margins.is_none());
-        slots.filter(|slot| {
-            (slot.enclaves.is_empty() || slot.should_start_successor())
-                && slot.get_target().is_some()
-                && self.get_build_error(slot).is_none()
-                && !(self.is_memory_overcommitted && slot.has_never_started())
-        })
+        self.slots.values().filter(|slot| self.needs_member(slot) && self.find_site(slot).is_some())
+    }
+
+    /// Delays all slots that wait for the enclave of `label`.
+    pub fn handle_start_error(&mut self, label: EnclaveLabel, error: &anyhow::Error) {
+        let has_label = |slot: &&mut SlotState| slot.get_target().is_some_and(|target| target.label == label);
+        self.slots.values_mut().filter(has_label).for_each(|slot| slot.handle_start_error(error));
     }
 
     /// Returns the joiners that share the repair budget. An array with a fixed rate does not take part.
     pub fn iter_joiners(&self) -> impl Iterator<Item = Joiner> {
         self.slots.values().filter_map(|slot| {
-            let (enclave, (_, array)) = (slot.get_target_enclave()?, slot.get_target()?.array.as_ref()?);
-            let progress = enclave.get_refill_progress()?;
+            let (member, (_, array)) = (slot.get_target_member()?, slot.get_target()?.array.as_ref()?);
+            let progress = member.get_refill_progress()?;
             let has_fixed_rate = array.member_config.max_refill_rate.is_some();
-            (!has_fixed_rate).then(|| Joiner { enclave: enclave.clone(), array: array.clone(), progress })
+            (!has_fixed_rate).then(|| Joiner {
+                id: slot.id,
+                member: member.clone(),
+                array: array.clone(),
+                progress,
+            })
         })
     }
 
     pub fn handle_exit(&mut self, enclave: &Arc<Enclave>, status: Option<ExitStatus>) {
-        let id = enclave.label.id;
-        let is_planned =
-            self.slots.get(&id).is_some_and(|slot| self.get_pending_leave(slot, enclave).is_some());
-        let Some(slot) = self.slots.get_mut(&id) else { return };
-        enclave.get_key().into_iter().for_each(|key| slot.dead_members.record_exit(key));
-        let Some(index) = slot.enclaves.iter().position(|other| Arc::ptr_eq(other, enclave)) else { return };
-        slot.enclaves.remove(index);
-        slot.reserve_port();
-        slot.update_port_lock();
-        if !is_planned {
-            slot.handle_failure(enclave, status);
+        // The slots that had no member in it yet share the backoff, or each would start the next enclave at once.
+        let is_waiting = |slot: &&mut SlotState| {
+            slot.get_target().is_some_and(|target| target.is_shared && target.label == enclave.label)
+                && slot.get_target_member().is_none()
+        };
+        for slot in self.slots.values_mut().filter(is_waiting) {
+            slot.schedule_restart(enclave.get_refusal(), status, enclave.get_uptime());
         }
-        if matches!(slot.intent, Intent::Vacate) && slot.enclaves.is_empty() {
-            self.slots.remove(&id);
-        }
+        self.synchronize_members(enclave, status);
+        let Some(port) = self.ports.get_mut(&enclave.label.port) else { return };
+        port.enclaves.retain(|other| !Arc::ptr_eq(other, enclave));
+        port.reserve_address(enclave.primary_address);
     }
 
-    /// `answer` is what the slot's current enclave said. Returns `None` for a slot that is only reserved.
+    /// `answer` is what the slot's current member said. Returns `None` for a slot that is only reserved.
     pub fn get_status(
         &self,
         slot: &SlotState,
         host: &str,
         answer: Option<EnclaveStatus>,
     ) -> Option<SlotStatus> {
-        let enclave = slot.get_member_enclave();
-        let label = enclave.map(|enclave| enclave.label).or(slot.get_target().map(|target| target.label))?;
-        let mut pending_leave = enclave.and_then(|enclave| self.get_pending_leave(slot, enclave));
+        let member = slot.get_current_member();
+        let label =
+            member.map(|member| member.enclave.label).or(slot.get_target().map(|target| target.label))?;
+        let mut pending_leave = member.and_then(|member| self.get_pending_leave(slot, member));
         if let Some(leave) = pending_leave.as_mut().filter(|leave| leave.obstacle.is_none()) {
             leave.obstacle = describe_obstacle(answer.as_ref());
         }
@@ -198,7 +271,7 @@ impl SlotTable {
             slot: slot.id.slot,
             host: host.to_owned(),
             address: slot.advertised_address,
-            pid: enclave.map(|enclave| enclave.pid()),
+            pid: member.map(|member| member.pid()),
             release: label.release,
             restart_count: slot.start_count.saturating_sub(1),
             crash_loop_cause: self.get_crash_loop_cause(slot).map(str::to_owned),

@@ -14,10 +14,11 @@ use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ramvault_channel::ReleaseCertificate;
 
 use self::start_order::{EmptySlot, StartOrder};
-use super::discovery::FoundEnclave;
-use super::enclave::Enclave;
+use super::discovery::{EnclaveKind, FoundEnclave};
+use super::enclave::{Enclave, HostedMember, Listener};
 use super::launcher::Launcher;
 use super::monitor::Monitor;
+use super::ports::Site;
 use super::repair_budget::{MIN_STATUS_INTERVAL, RepairBudget};
 use super::slot::{SlotState, Target};
 use super::table::SlotTable;
@@ -32,7 +33,7 @@ const START_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// A start takes about 5 ms, most of it waiting for the child.
 const PARALLEL_START_COUNT: usize = 4;
 
-/// The lock order is `start_lock`, a slot's, `table`, the monitor's, an enclave's.
+/// The lock order is `start_lock`, a port's, `table`, the monitor's, an enclave's.
 pub(super) struct Shared {
     pub ip: IpAddr,
     pub launcher: Launcher,
@@ -42,8 +43,8 @@ pub(super) struct Shared {
     /// Held from before a process starts or is found until `monitor` has it. `table` stays free meanwhile,
     /// because a start takes long on a saturated machine. Starts share this lock.
     pub start_lock: RwLock<()>,
-    /// Each is held while its slot's process starts.
-    pub slot_locks: Mutex<BTreeMap<SlotId, Arc<Mutex<()>>>>,
+    /// Each is held while a member of its port starts.
+    pub port_locks: Mutex<BTreeMap<u16, Arc<Mutex<()>>>>,
     /// Ends the wait for `UPDATE_INTERVAL`. It is set under the lock of `table`.
     pub has_new_targets: AtomicBool,
     pub is_stopping: AtomicBool,
@@ -52,7 +53,11 @@ pub(super) struct Shared {
 impl Shared {
     pub fn run_monitor(&self) {
         while !self.is_stopping.load(Ordering::Relaxed) {
-            self.monitor.handle_events(&self.launcher, |enclave| self.handle_exit(enclave));
+            self.monitor.handle_events(
+                &self.launcher,
+                |enclave| self.handle_exit(enclave),
+                |enclave| self.handle_news(enclave),
+            );
         }
     }
 
@@ -61,7 +66,23 @@ impl Shared {
         let mut table = self.table.lock();
         enclave.record_exit(status);
         table.handle_exit(enclave, status);
+        if enclave.is_shared() || table.spare_address.is_some() {
+            self.request_update(&mut table);
+        }
         self.table_changed.notify_all();
+    }
+
+    fn handle_news(&self, enclave: &Arc<Enclave>) {
+        let mut table = self.table.lock();
+        table.synchronize_members(enclave, None);
+        self.request_update(&mut table);
+        self.table_changed.notify_all();
+    }
+
+    /// The next step of a replacement need not wait for `UPDATE_INTERVAL`.
+    fn request_update(&self, table: &mut SlotTable) {
+        table.update_ports();
+        self.has_new_targets.store(true, Ordering::Relaxed);
     }
 
     pub fn run_repair_budget(&self) {
@@ -89,7 +110,9 @@ impl Shared {
             }
             if self.has_new_targets.swap(false, Ordering::Relaxed) || Instant::now() >= update_time {
                 self.check_builds();
-                self.table.lock().update_enclaves();
+                let mut table = self.table.lock();
+                table.update_enclaves();
+                table.iter_enclaves().for_each(|enclave| enclave.renew_evidence(&self.launcher.platform_key));
                 update_time = Instant::now() + UPDATE_INTERVAL;
             }
             if let Some(id) = self.wait_for_empty_slot(&mut order, update_time) {
@@ -104,7 +127,7 @@ impl Shared {
         let due_slots: Vec<_> = (table.iter_empty_slots().filter(|slot| slot.start_time <= now))
             .map(|slot| EmptySlot { id: slot.id, is_home: slot.get_target().is_some_and(Target::is_home) })
             .collect();
-        let joining_arrays = table.iter_joiners().map(|joiner| joiner.enclave.label.id.array).collect();
+        let joining_arrays = table.iter_joiners().map(|joiner| joiner.id.array).collect();
         let id = order.select_slot(&due_slots, &joining_arrays, table.repair_share, now);
         if id.is_none() && !self.has_new_targets.load(Ordering::Relaxed) {
             let start_times =
@@ -138,51 +161,70 @@ impl Shared {
         self.table_changed.notify_all();
     }
 
-    /// Starts a blank enclave if the slot still needs one.
+    /// Starts a blank member if the slot still needs one, and its enclave unless that runs.
     pub fn start_slot(&self, id: SlotId) {
         let _guard = self.start_lock.read();
-        let slot_lock = self.slot_locks.lock().entry(id).or_default().clone();
-        let _slot_guard = slot_lock.lock();
-        let table = self.table.lock();
-        let slot = table.iter_empty_slots().find(|slot| slot.id == id);
-        let Some((target, address, is_successor)) = slot.and_then(|slot| {
-            Some((slot.get_target()?.clone(), slot.listen_address, !slot.enclaves.is_empty()))
+        let Some(port) = self.table.lock().slots.get(&id).map(|slot| slot.listen_address.port()) else {
+            return;
+        };
+        let port_lock = self.port_locks.lock().entry(port).or_default().clone();
+        let _port_guard = port_lock.lock();
+        let mut table = self.table.lock();
+        let slot = table.slots.get(&id).filter(|slot| table.needs_member(slot));
+        let Some((site, target, address, is_successor)) = slot.and_then(|slot| {
+            Some((
+                table.find_site(slot)?,
+                slot.get_target()?.clone(),
+                slot.listen_address,
+                !slot.members.is_empty(),
+            ))
         }) else {
             return;
         };
-        drop(table);
-        // The process inherits this thread's CPUs, and must boot off those of the commit path.
-        if let Some((_, array)) = target.array.as_ref().filter(|_| target.is_home())
-            && let Some(affinity) = &array.members[usize::from(id.slot)].cpu_affinity
-        {
-            ramvault::set_thread_cpus(&affinity.cpus);
-        }
-        let result = self.launcher.start_enclave(id, address, &target.certificate, is_successor);
-
-        let mut table = self.table.lock();
-        match result.and_then(|enclave| self.watch_new_enclave(enclave)) {
-            Ok(enclave) => table.add_enclave(enclave),
-            Err(error) => {
-                table.slots.get_mut(&id).into_iter().for_each(|slot| slot.handle_start_error(&error))
+        match site {
+            Site::Existing(enclave) => {
+                enclave.create_member(id, is_successor);
+                table.synchronize_members(&enclave, None);
+            }
+            Site::NewEnclave(kind, listener) => {
+                let result = MutexGuard::unlocked(&mut table, || {
+                    set_boot_cpus(id, &target);
+                    self.launcher.start_enclave(kind, address, &target.certificate, listener)
+                });
+                match result.and_then(|enclave| self.watch_new_enclave(enclave, id, is_successor)) {
+                    Ok(member) => table.add_enclave(&member.enclave),
+                    Err(error) => table.handle_start_error(target.label, &error),
+                }
+                if kind == EnclaveKind::Shared {
+                    table.update_ports();
+                }
             }
         }
         self.table_changed.notify_all();
     }
 
-    /// Starts an enclave that belongs to no slot, and is not restarted.
-    pub fn start_extra_enclave(
+    /// Starts a member in an enclave of its own. It belongs to no slot, and is not restarted.
+    pub fn start_clone(
         &self,
         id: SlotId,
         address: SocketAddr,
         certificate: &ReleaseCertificate,
-    ) -> Result<Arc<Enclave>> {
+    ) -> Result<HostedMember> {
         let _guard = self.start_lock.read();
-        self.watch_new_enclave(self.launcher.start_enclave(id, address, certificate, false)?)
+        let enclave = self.launcher.start_enclave(
+            EnclaveKind::Dedicated(id),
+            address,
+            certificate,
+            Listener::Primary,
+        )?;
+        let _table = self.table.lock();
+        self.watch_new_enclave(enclave, id, false).inspect(HostedMember::mark_as_clone)
     }
 
-    fn watch_new_enclave(&self, enclave: Enclave) -> Result<Arc<Enclave>> {
-        let (SlotId { array, slot }, release) = (enclave.label.id, enclave.label.release);
+    /// Returns the enclave's first member. The caller holds `table`, so that the monitor handles no exit before it.
+    fn watch_new_enclave(&self, enclave: Enclave, id: SlotId, is_successor: bool) -> Result<HostedMember> {
         let enclave = Arc::new(enclave);
+        let member = enclave.create_member(id, is_successor);
         if let Err(error) = self.monitor.add_enclave(&enclave, &self.launcher) {
             enclave.process.send_kill_signal();
             enclave.process.reap();
@@ -190,9 +232,10 @@ impl Shared {
         }
         // A layout may have arrived since its boot.
         self.launcher.domain.lock().inspect(|&domain| enclave.set_domain(domain));
-        let listen_address = enclave.listen_address();
+        let ((array, slot), release) = (enclave.kind.get_log_fields(), enclave.label.release);
+        let listen_address = enclave.primary_address;
         tracing::info!(array, slot, pid = enclave.pid(), release, %listen_address, "enclave started");
-        Ok(enclave)
+        Ok(member)
     }
 
     /// Adopts every running enclave of this host that it can, and returns the last error.
@@ -207,17 +250,25 @@ impl Shared {
     }
 
     fn adopt_enclave(&self, found: FoundEnclave) -> Result<()> {
-        let (id, release) = (found.label.id, found.label.release);
-        let context = || format!("cannot adopt the enclave of {id}");
-        let array_id = found.find_array_id();
-        let enclave = Arc::new(
-            Enclave::adopt(found, array_id, self.ip, *self.launcher.domain.lock()).with_context(context)?,
-        );
+        let (pid, release, (array, slot)) =
+            (found.process.pid, found.label.release, found.kind.get_log_fields());
+        let context = || format!("cannot adopt the enclave with pid {pid}");
+        let enclave =
+            Arc::new(Enclave::adopt(found, self.ip, *self.launcher.domain.lock()).with_context(context)?);
         let mut table = self.table.lock();
         self.monitor.add_enclave(&enclave, &self.launcher).with_context(context)?;
-        tracing::info!(array = id.array, slot = id.slot, pid = enclave.pid(), release, "enclave adopted");
-        table.add_enclave(enclave);
+        tracing::info!(array, slot, pid, release, "enclave adopted");
+        table.add_enclave(&enclave);
         Ok(())
+    }
+}
+
+/// A process inherits this thread's CPUs, and a home's enclave must boot off those of the commit path.
+fn set_boot_cpus(id: SlotId, target: &Target) {
+    if let Some((_, array)) = target.array.as_ref().filter(|_| target.is_home())
+        && let Some(affinity) = &array.members[usize::from(id.slot)].cpu_affinity
+    {
+        ramvault::set_thread_cpus(&affinity.cpus);
     }
 }
 

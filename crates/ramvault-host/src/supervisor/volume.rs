@@ -12,9 +12,9 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct VolumeEvidence {
-    /// Of the enclaves that a record lists.
+    /// Of the members that a record lists.
     array_ids: BTreeSet<ArrayId>,
-    /// Of the enclaves that wait for their first layout.
+    /// Of the members that wait for their first layout.
     founder_keys: Vec<NodeKey>,
 }
 
@@ -38,14 +38,17 @@ impl Supervisor {
     pub(crate) fn collect_volume_evidence(&self) -> VolumeEvidence {
         let (start, mut evidence) = (Instant::now(), VolumeEvidence::default());
         for enclave in self.shared.monitor.list_enclaves() {
-            if !enclave.may_hold_shards() {
-                evidence.founder_keys.extend(enclave.get_key());
-            } else if enclave.read_last_status(|_| ()).is_none() {
-                enclave.wait_for_status(start, start + STATUS_TIMEOUT);
+            enclave.wait_for_member_list(start + STATUS_TIMEOUT);
+        }
+        for member in self.shared.monitor.list_members() {
+            if !member.may_hold_shards() {
+                evidence.founder_keys.extend(member.get_key());
+            } else if member.read_last_status(|_| ()).is_none() {
+                member.wait_for_status(start, start + STATUS_TIMEOUT);
             }
-            let role = enclave.read_last_status(|status| status.member.role);
+            let role = member.read_last_status(|status| status.member.role);
             if matches!(role, Some(Role::Voter | Role::Refilling)) {
-                evidence.array_ids.extend(enclave.get_array_id());
+                evidence.array_ids.extend(member.get_array_id());
             }
         }
         evidence

@@ -63,11 +63,18 @@ impl Usage {
     }
 
     pub fn from_enclaves(volume: &VolumeIdentity, enclaves: &[OrphanedEnclave]) -> Self {
-        let list_reports = |array| {
-            let members = enclaves.iter().filter(|enclave| enclave.id.array == array);
-            members.map(|enclave| enclave.status.clone().map(MemberReport::from)).collect()
+        let list_reports = |(array, array_id)| {
+            let silent = enclaves.iter().filter(|enclave| {
+                enclave.statuses.is_none() && enclave.id.is_some_and(|id| id.array == array)
+            });
+            let statuses = enclaves.iter().flat_map(|enclave| enclave.statuses.iter().flatten());
+            let answers = statuses.filter(|status| status.array_id == array_id);
+            answers
+                .map(|status| Some(MemberReport::from(status.clone())))
+                .chain(silent.map(|_| None))
+                .collect()
         };
-        Self((0..volume.arrays.len()).map(list_reports).collect())
+        Self(volume.list_array_ids().into_iter().enumerate().map(list_reports).collect())
     }
 
     /// Returns the first result of `get_usage` that rules out a signer.

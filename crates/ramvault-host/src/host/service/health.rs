@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use ramvault_enclave::control::PeerAnswer;
-use ramvault_protocol::{Role, Slot, SlotSet};
+use ramvault_protocol::{NodeKey, Role, Slot, SlotSet};
 
 use super::Service;
 use crate::control::{Capabilities, HostReport};
@@ -67,7 +67,7 @@ pub(super) struct Health {
     /// By the id of the command's check, oldest first.
     probe_ports: Mutex<Vec<(u64, ProbePorts)>>,
     /// The last role and refilled range count of each slot's process.
-    progress: Mutex<BTreeMap<SlotId, (u32, Role, u32)>>,
+    progress: Mutex<BTreeMap<SlotId, (NodeKey, Role, u32)>>,
     /// The arrays that have been logged as recoverable or lost.
     lost_arrays: Mutex<BTreeMap<usize, ArrayState>>,
     next_loss_check: Mutex<Option<Instant>>,
@@ -270,14 +270,19 @@ impl Service {
         let Some(layout) = self.get_layout() else { return };
         let (mut progress, mut is_stalled) = (self.health.progress.lock(), false);
         for id in self.list_own_slots(&layout) {
-            let Ok(enclave) = self.supervisor.get_enclave(id) else { continue };
-            if progress.get(&id).is_some_and(|&(pid, role, _)| (pid, role) == (enclave.pid(), Role::Voter)) {
+            let Ok(hosted) = self.supervisor.get_member(id) else { continue };
+            if progress
+                .get(&id)
+                .is_some_and(|&(key, role, _)| (Some(key), role) == (hosted.get_key(), Role::Voter))
+            {
                 continue;
             }
-            let Some(member) = enclave.get_status(ENCLAVE_TIMEOUT).map(|status| status.member) else {
+            let Some((key, member)) =
+                hosted.get_status(ENCLAVE_TIMEOUT).map(|status| (status.key, status.member))
+            else {
                 continue;
             };
-            let current = (enclave.pid(), member.role, member.refilled_range_count);
+            let current = (key, member.role, member.refilled_range_count);
             let mut lost_arrays = self.health.lost_arrays.lock();
             if member.role == Role::Voter && progress.contains_key(&id) {
                 lost_arrays.remove(&id.array);

@@ -82,6 +82,7 @@ impl Service {
 
     /// Gives the supervisor `layout` with the slots that occupy this host's standbys. The caller holds `change_lock`.
     pub(super) fn apply_activations(&self, layout: &Layout) {
+        self.supervisor.identify_members(layout);
         let activations = self.reconcile_activations(layout);
         *self.standbys.activations.lock() = activations.clone();
         let mut own_layout = layout.clone();
