@@ -40,8 +40,8 @@ pub struct RepairShare {
 pub struct HostAgent {
     name: String,
     plan: Arc<Plan>,
-    /// The slots that `plan` gives this host, with their ports.
-    own_slots: BTreeMap<SlotId, u16>,
+    /// The slots that `plan` gives this host.
+    own_slots: BTreeSet<SlotId>,
     activations: Activations,
     /// By controller, with the time of their arrival.
     orders: BTreeMap<String, (Timestamp, Orders)>,
@@ -59,7 +59,7 @@ impl HostAgent {
         let mut agent = Self {
             name: name.to_owned(),
             plan: plan.clone(),
-            own_slots: BTreeMap::new(),
+            own_slots: BTreeSet::new(),
             activations: saved_slots.iter().map(convert_entry).collect(),
             orders: BTreeMap::new(),
         };
@@ -73,7 +73,7 @@ impl HostAgent {
             .iter()
             .flat_map(|group| group.iter_slots())
             .filter(|(_, slot)| slot.host == self.name);
-        self.own_slots = own_slots.map(|(id, slot)| (id, slot.address.port())).collect();
+        self.own_slots = own_slots.map(|(id, _)| id).collect();
         self.orders.retain(|controller, _| plan.controllers.contains(controller));
         self.plan = plan;
         self.reconcile_activations(running);
@@ -152,22 +152,6 @@ impl HostAgent {
         }
     }
 
-    /// Returns the slots that the host must not start yet, because enclaves of earlier plans still fill the machine.
-    pub fn list_deferred_slots(&self, running: &[SlotActivity]) -> Vec<SlotId> {
-        let Some(max_count) = self.plan.max_enclave_count else { return Vec::new() };
-        let mut ports = BTreeSet::from_iter(running.iter().map(|slot| slot.port));
-        let occupants = self.list_active_slots().into_iter().map(|(id, address)| (id, address.port()));
-        let targets = self.own_slots.iter().map(|(&id, &port)| (id, port)).chain(occupants);
-        let is_deferred = |&(id, port): &(SlotId, u16)| {
-            let is_running = running.iter().any(|slot| slot.id == id);
-            if !is_running && ports.len() < max_count {
-                ports.insert(port);
-            }
-            !is_running && !ports.contains(&port)
-        };
-        targets.filter(is_deferred).map(|(id, _)| id).collect()
-    }
-
     pub fn compute_repair_share(&self, now: Timestamp, running: &[SlotActivity]) -> RepairShare {
         let Some(orders) = self.select_orders(now) else { return RepairShare::default() };
         let filled =
@@ -229,7 +213,7 @@ impl HostAgent {
     /// Adds the enclaves that were adopted at a standby, and drops what has left or has lost its standby.
     fn reconcile_activations(&mut self, running: &[SlotActivity]) {
         let previous = std::mem::take(&mut self.activations);
-        for slot in running.iter().filter(|slot| !self.own_slots.contains_key(&slot.id)) {
+        for slot in running.iter().filter(|slot| !self.own_slots.contains(&slot.id)) {
             let address = self.iter_standbys(slot.id).find(|address| address.port() == slot.port);
             let state = previous.get(&slot.id).map_or(ActivationState::Active, |entry| entry.state);
             self.activations.extend(address.map(|address| (slot.id, Activation { address, state })));

@@ -78,8 +78,6 @@ pub struct Plan {
     pub generation: u64,
     /// How long a slot is down before a standby starts to fill.
     pub grace_period: Duration,
-    /// The most enclaves that a machine can run.
-    pub max_enclave_count: Option<usize>,
     pub groups: Vec<Group>,
     /// The result of [`select_controllers`].
     pub controllers: Vec<String>,

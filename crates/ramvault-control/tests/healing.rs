@@ -52,7 +52,6 @@ fn create_plan(slot_counts: &[usize]) -> Plan {
     Plan {
         generation: 1,
         grace_period: Duration::from_secs(GRACE_SECONDS),
-        max_enclave_count: Some(4),
         groups: vec![group],
         controllers: ["0", "11", "12"].map(String::from).into(),
     }
@@ -421,16 +420,6 @@ fn a_late_cancellation_spares_a_candidate_that_has_joined() {
     );
     agent.run_round(deployment.now, &deployment.reports[&3].slots, &BTreeSet::new());
     assert_eq!(deployment.list_activations(), [(3, 0, Active)]);
-}
-
-#[test]
-fn enclaves_of_earlier_plans_defer_a_start_on_a_full_machine() {
-    let agent = HostAgent::new("0", Arc::new(create_plan(&[13])), &[], &[]);
-    let running = Vec::from_iter(
-        (1..=4).map(|slot| SlotActivity::new(get_id(slot), 10 + u16::from(slot), Stage::Voter)),
-    );
-    assert_eq!(agent.list_deferred_slots(&running), [get_id(0)]);
-    assert_eq!(agent.list_deferred_slots(&running[1..]), []);
 }
 
 #[test]

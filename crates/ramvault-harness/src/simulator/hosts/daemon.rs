@@ -127,8 +127,7 @@ impl Simulation {
             self.cluster.trace(format_args!("{host} has {id} as {entry:?}"));
             self.coverage.add("standby_cancellations", (entry.state == ActivationState::Cancelled).into());
         }
-        let deferred_count = daemon.update_targets(&host, &running);
-        self.coverage.add("deferred_slots", deferred_count as u64);
+        daemon.update_targets(&host);
         self.supervise_members(index, &daemon);
 
         let plan = daemon.agent.get_plan().clone();

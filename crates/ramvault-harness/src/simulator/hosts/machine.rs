@@ -8,8 +8,8 @@ use std::time::Duration;
 use ramvault_control::{ActivationState, FillProgress, Plan, SlotActivity, SlotId, Stage, StallReport};
 use ramvault_protocol::{PrefillKind, PrefillStage, Role, Slot, SlotSet, Timestamp};
 
-use super::Simulation;
 use super::daemon::Daemon;
+use super::{MAX_ENCLAVE_COUNT, Simulation};
 use crate::simulator::{FIRST_RELEASE, NodeId};
 
 /// A daemon finds a paused enclave unresponsive after two grace periods and this long.
@@ -53,6 +53,12 @@ pub(super) struct Machine {
 }
 
 impl Machine {
+    /// Enclaves of earlier plans count until they exit.
+    pub fn has_capacity(&self, port: u16) -> bool {
+        let ports = self.list_ports();
+        ports.len() < MAX_ENCLAVE_COUNT || ports.contains(&port)
+    }
+
     pub fn list_ports(&self) -> BTreeSet<u16> {
         self.members.values().map(|member| member.port).collect()
     }
@@ -78,9 +84,11 @@ impl Simulation {
     /// Lists the members and candidates, and the slots of `targets` that wait for their start.
     pub(super) fn list_activities(&self, index: usize, targets: &Targets) -> Vec<SlotActivity> {
         let machine = &self.machines[index];
-        let empty_stage = if machine.is_drained { Stage::Stalled } else { Stage::Filling };
+        let get_empty_stage = |port| {
+            if !machine.is_drained && machine.has_capacity(port) { Stage::Filling } else { Stage::Stalled }
+        };
         let waiting = targets.iter().filter(|(id, _)| !machine.members.contains_key(id));
-        let waiting = waiting.map(|(&id, &(port, _))| SlotActivity::new(id, port, empty_stage));
+        let waiting = waiting.map(|(&id, &(port, _))| SlotActivity::new(id, port, get_empty_stage(port)));
         let describe_member = |(&id, &HostedMember { node, port }): (&SlotId, &HostedMember)| {
             let status = self.cluster.get_status(node);
             let peers = status.record.iter_members().map(|(_, peer)| NodeId::from_key(peer.key));
@@ -139,6 +147,10 @@ impl Simulation {
             if is_drained || self.machines[index].paused_ports.contains_key(&port) {
                 continue;
             }
+            if !self.machines[index].has_capacity(port) {
+                self.coverage.add("deferred_slots", 1);
+                continue;
+            }
             let node = self.cluster.start_clone(id.array, id.slot.into(), FIRST_RELEASE);
             self.add_member(index, id, port, node, generation);
             let exited_nodes = daemon.exited_nodes.get(&id).map_or(&[][..], Vec::as_slice);
@@ -152,8 +164,7 @@ impl Simulation {
 pub(super) type Targets = BTreeMap<SlotId, (u16, PrefillKind)>;
 
 impl Daemon {
-    /// Returns how many slots the agent defers.
-    pub(super) fn update_targets(&mut self, host: &str, running: &[SlotActivity]) -> usize {
+    pub(super) fn update_targets(&mut self, host: &str) {
         let slots = self.agent.get_plan().groups.iter().flat_map(|group| group.iter_slots());
         let own_slots = slots.filter(|(_, location)| location.host == host);
         let own_slots =
@@ -162,8 +173,5 @@ impl Daemon {
             self.agent.get_activations().iter().filter(|(_, entry)| entry.state == ActivationState::Active);
         let occupants = active.map(|(&id, entry)| (id, (entry.address.port(), PrefillKind::Standby)));
         self.targets = own_slots.chain(occupants).collect();
-        let deferred_slots = self.agent.list_deferred_slots(running);
-        self.targets.retain(|id, _| !deferred_slots.contains(id));
-        deferred_slots.len()
     }
 }

@@ -74,7 +74,6 @@ pub(super) fn draw_deployment(random: &mut Random, geometry: Geometry) -> (Vec<M
     let plan = Plan {
         generation: 1,
         grace_period: Duration::from_secs(random.choose(&[1, 2, 5])),
-        max_enclave_count: Some(MAX_ENCLAVE_COUNT),
         groups: Vec::new(),
         controllers: Vec::new(),
     };

@@ -83,8 +83,7 @@ impl Simulation {
                         .members
                         .iter()
                         .all(|(other, member)| member.port != port || other.slot == id.slot)
-                    && (machine.list_ports().len() < super::MAX_ENCLAVE_COUNT
-                        || machine.list_ports().contains(&port))
+                    && machine.has_capacity(port)
             })
     }
 
