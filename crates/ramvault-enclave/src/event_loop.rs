@@ -22,7 +22,8 @@ const CONTROL_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Runs an enclave until its host ends it, or no host can control it any longer. The caller must then exit.
 pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
-    crate::memory::configure_heap();
+    #[cfg(target_env = "gnu")]
+    crate::heap::configure_heap();
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(MAX_EVENTS));
     let mut control = ControlServer::new(control_socket, poll.registry())?;
     let (notices, notice_receiver) = create_notice_channel()?;

@@ -6,6 +6,8 @@ mod available_memory;
 pub mod control;
 mod enclave;
 mod event_loop;
+#[cfg(target_env = "gnu")]
+mod heap;
 mod lane;
 mod listener_takeover;
 mod log;

@@ -165,7 +165,7 @@ fn an_unsigned_enclave_binary_is_refused_and_changes_nothing() {
     });
 }
 
-/// A thread's own malloc arena reserves 64 MiB of the lock limit, and makes every later heap trim fail.
+/// A thread's own malloc arena reserves 64 MiB of the lock limit, and the heap trim does not reach it.
 #[test]
 fn the_threads_that_back_a_large_table_leave_no_arena() {
     // Each table has 269 MB, and only the joiner's is touched.

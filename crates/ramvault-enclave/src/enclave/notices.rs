@@ -8,7 +8,7 @@ use ramvault_protocol::Role;
 use super::Enclave;
 use crate::control::EndCause;
 use crate::lane::LaneMember;
-use crate::memory::{trim_heap, wipe_stack};
+use crate::memory::wipe_stack;
 use crate::notice::{Notice, NoticeSender};
 
 const WIPE_STACK_BYTES: usize = 256 << 10;
@@ -33,10 +33,9 @@ impl Enclave {
             Notice::Burst { is_active: true } => self.active_burst_count += 1,
             Notice::Burst { is_active: false } => {
                 self.active_burst_count -= 1;
-                if self.active_burst_count == 0
-                    && let Err(error) = trim_heap(&self.memory_lock)
-                {
-                    tracing::warn!(%error, "cannot unlock or relock the heap");
+                #[cfg(target_env = "gnu")]
+                if self.active_burst_count == 0 {
+                    crate::heap::trim_heap_in_background();
                 }
             }
         }
