@@ -664,3 +664,44 @@ fn a_successor_that_falls_ever_further_behind_delays_erasure_only_for_a_requeste
         assert_eq!(script.is_alive(successor), is_requested);
     }
 }
+
+/// That voter's probe ends first, because it has no swap to wait for.
+#[test]
+fn a_voter_that_refuses_a_standby_does_not_void_its_promise() {
+    let mut script = Script::start_with(|config| config.member.proposal_stagger = Duration::ZERO);
+    let (incumbent, refusing_voter, segment) =
+        (script.founders[0], script.founders[1], script.get_record(0).segment);
+    script.drop_messages(move |envelope| {
+        envelope.involves_any(&[incumbent]) && !envelope.involves_any(&[refusing_voter])
+    });
+    let standby = script.add_candidate(0, Standby);
+    script.finish_swap(standby);
+    assert_eq!(script.get_record(0).segment, segment.next());
+    script.resume_service(Written(V1));
+}
+
+/// A successor that has promised is a voter even if its incumbent's last writes still wait for repair.
+#[test]
+fn a_successor_that_copies_a_corrupt_cell_after_its_promise_gets_the_header_by_repair() {
+    let mut script = Script::start_with(|config| config.requires_headers = true);
+    let (writer, incumbent) = (script.writer, script.founders[0]);
+    let successor = script.add_candidate(0, Successor);
+    script.wait_until_stage(successor, PrefillStage::Ready);
+    let accepts = script.hold_messages(match_kind(MessageKind::Accepted));
+    let copies = script.drop_messages(move |envelope| {
+        envelope.to == successor && envelope.get_kind() == MessageKind::CatchUpReply
+    });
+    script.drop_messages(match_kind(MessageKind::Fetch));
+    script.write(writer, SECTOR, V2);
+    script.run_for(Duration::from_millis(15));
+    script.request_handover(incumbent, 0);
+    script.wait_until_held("the voters accept", |_| true);
+    script.corrupt(incumbent, SECTOR, Corruption::FlipBit(FIRST_SHARD_BIT));
+    script.remove_rule(copies);
+    script.wait_until("the successor copies the cell", |cluster| {
+        cluster.get_status(successor).damaged_count == 1
+    });
+    script.release(accepts);
+    script.finish_swap(successor);
+    script.resume_service(Written(V2));
+}

@@ -1,5 +1,7 @@
 //! Hosts with an outdated layout start enclaves in any failure domain, also a full one.
 
+use ramvault_protocol::PrefillStage;
+
 use super::{Adversary, list_live_nodes};
 use crate::simulator::{Cluster, NodeId};
 
@@ -22,7 +24,12 @@ impl Adversary {
         }
         for node in list_live_nodes(cluster, array) {
             let is_refused = cluster.get_slot(node).map(|_| cluster.get_status(node)).is_some_and(|status| {
-                status.is_domain_full && status.record.segment == cluster.get_record(array).segment
+                // A host asks such a candidate to leave, which one that has promised a swap refuses.
+                let has_promised =
+                    status.prefill.is_some_and(|prefill| prefill.stage == PrefillStage::Promised);
+                status.is_domain_full
+                    && !has_promised
+                    && status.record.segment == cluster.get_record(array).segment
             });
             if is_refused {
                 cluster.kill(node);

@@ -171,3 +171,25 @@ fn a_recovery_keeps_the_table_of_a_ready_successor() {
     }
     check_recovery(script, Written(V1));
 }
+
+/// The three members that had proven the loss are dead, and the joiners store the write before they learn `stable`.
+#[test]
+fn a_stable_write_without_shards_blocks_no_level() {
+    let mut script = start_cache_array();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let version = script.orphan_write(writer, V2, &founders[..10]);
+    let refills = script.hold_messages(match_kind(MessageKind::RefillReply));
+    let joiners = restart_members(&mut script, 0..4);
+    let receivers = joiners.clone();
+    let reports = script.drop_messages(move |envelope| {
+        receivers.contains(&envelope.to)
+            && matches!(envelope.get_kind(), MessageKind::Status | MessageKind::FetchReply)
+    });
+    script.wait_until("the write is stable", |cluster| cluster.get_status(founders[4]).stable == version);
+    script.release(refills);
+    joiners.iter().for_each(|&joiner| script.wait_until_role(joiner, Role::Voter));
+    founders[10..].iter().for_each(|&member| script.kill(member));
+    script.remove_rule(reports);
+    let writer = script.attach(0);
+    assert_eq!(script.read(writer, 1), Written(V1));
+}
