@@ -14,6 +14,8 @@ const MIN_POLLING_CORE_COUNT: usize = 8;
 const CORES_PER_HOME_THREAD: usize = 4;
 const CORES_PER_SENDER_THREAD: usize = 5;
 const MAX_DEFAULT_SENDER_THREAD_COUNT: usize = 6;
+/// A third costs another core, and lowers no latency (`journal/commit-path.md`).
+const MAX_POLLING_SENDER_COUNT: usize = 2;
 /// Entries grow with the round trip, so a slow network gets fewer and larger messages.
 const CACHE_OPEN_ENTRY_COUNT: usize = 4;
 /// Under a heavy load the next batch arrives within this time, and carries the commit at no extra wakeup.
@@ -45,11 +47,11 @@ pub struct Options {
     pub read_cache_sectors: usize,
     /// The threads that serve the home arrays. `None` is one per 4 cores. The cache array has its own.
     pub home_thread_count: Option<usize>,
-    /// Lets the volume's thread poll instead of sleep while it has traffic. That lowers latency and
-    /// costs about one core. The default is on with 8 cores or more.
+    /// Lets the volume's thread and up to two sender threads poll instead of sleep while they have traffic. That
+    /// lowers latency, and costs up to one core for each. The default is on with 8 cores or more.
     pub polling: bool,
-    /// Threads that encode and send the cache array's large entries, which only high write rates produce.
-    /// They sleep otherwise. The default is one per 5 cores, at most 6.
+    /// Threads that write to the cache array's sockets and encode its large entries. Without `polling` they take
+    /// only large jobs, which high write rates produce. The default is one per 5 cores, at most 6.
     pub sender_thread_count: usize,
     /// Whether a write goes to the cache array or to its home.
     pub write_routing: WriteRouting,
@@ -141,6 +143,10 @@ impl Options {
             keep_volume_in_memory: self.keep_volume_in_memory,
             ..defaults
         }
+    }
+
+    pub(crate) fn get_polling_sender_count(&self) -> usize {
+        if self.polling { self.sender_thread_count.min(MAX_POLLING_SENDER_COUNT) } else { 0 }
     }
 
     pub(crate) fn get_home_thread_count(&self, home_count: usize) -> usize {

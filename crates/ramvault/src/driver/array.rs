@@ -4,11 +4,8 @@ use ramvault_protocol::message::Body;
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayWriter, EncodedEntry, Peer, Slot, Timestamp};
 use ramvault_transport::{EndpointEvent, EndpointId, EndpointRef, Transport};
 
-use super::senders::{Job, JobSender};
+use super::dispatch::Dispatcher;
 use crate::ConnectionFailures;
-
-/// From this many sectors, encoding an entry or sealing a message takes longer than waking a sender thread.
-pub(super) const MIN_JOB_SECTORS: usize = 16;
 
 /// One array's sessions.
 #[derive(Clone, Default)]
@@ -106,22 +103,15 @@ impl ArrayConnection {
         self.finish_send(reports);
     }
 
-    /// Like `send`, for a thread that callers wait for. It leaves large entries to `senders`, and the messages to jobs.
+    /// Like `send`, for a thread that callers wait for. It leaves the messages to jobs.
     pub fn defer_send(
         &mut self,
         now: Timestamp,
         transport: &mut Transport,
-        senders: Option<&JobSender>,
+        dispatcher: &Dispatcher,
         reports: &mut Reports,
     ) {
-        // A send to the queue fails only after every sender thread has panicked, which stops the volume.
-        self.writer.flush_with_encoder(now, |job| match senders {
-            Some(senders) if job.get_sector_count() >= MIN_JOB_SECTORS => {
-                let _ = senders.send(Job::Encode(job));
-                None
-            }
-            _ => Some(job.run()),
-        });
+        self.writer.flush_with_encoder(now, |job| dispatcher.encode_entry(job));
         while let Some(transmit) = self.writer.poll_transmit() {
             transport.defer_send(now, self.endpoint, transmit);
         }

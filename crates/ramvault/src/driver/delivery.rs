@@ -6,7 +6,7 @@ use ramvault_protocol::volume::{Body, Outcome};
 use super::call::Answer;
 
 /// This many answers take longer than waking another thread.
-const MIN_JOB_ANSWERS: usize = 8;
+const MIN_JOB_ANSWERS: usize = 16;
 /// The same for bodies.
 const MIN_JOB_BODIES: usize = 32;
 const MAX_JOB_ANSWERS: usize = 64;

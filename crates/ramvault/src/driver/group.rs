@@ -9,9 +9,9 @@ use ramvault_channel::LocalNode;
 use ramvault_protocol::{ArrayCommand, Timestamp};
 use ramvault_transport::Transport;
 
-use super::array::{ArrayConnection, MIN_JOB_SECTORS, Reports};
+use super::array::{ArrayConnection, Reports};
+use super::dispatch::Dispatcher;
 use super::mailbox::{self, WakeFunction};
-use super::senders::{FinishedJob, Job, JobSender};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 const MAX_READINESS_EVENTS: usize = 256;
@@ -20,8 +20,6 @@ pub(super) struct ArrayGroup {
     /// Ordered by array index, and indexed by endpoint.
     pub arrays: Vec<ArrayConnection>,
     pub transport: Transport,
-    /// Whether send jobs may be waiting.
-    has_jobs: bool,
     /// Ends `wait_for_input`.
     pub wake: WakeFunction,
     poll: Poll,
@@ -35,7 +33,6 @@ impl ArrayGroup {
         Ok(Self {
             arrays: Vec::new(),
             transport: Transport::for_client(Arc::new(poll.registry().try_clone()?), node),
-            has_jobs: false,
             wake: Arc::new(move || waker.wake().expect("an open eventfd accepts a write")),
             poll,
             readiness: Events::with_capacity(MAX_READINESS_EVENTS),
@@ -49,8 +46,7 @@ impl ArrayGroup {
         deadline: Timestamp,
         mailbox: &mailbox::Receiver<T>,
     ) {
-        let transport_deadline = self.has_jobs.then_some(Timestamp::ZERO).or(self.transport.poll_timeout());
-        let deadlines = self.arrays.iter().map(|array| array.deadline).chain(transport_deadline);
+        let deadlines = self.arrays.iter().map(|array| array.deadline).chain(self.transport.poll_timeout());
         let deadline = deadlines.fold(deadline, Timestamp::min);
         let delay = deadline.saturating_sub(clock_origin.elapsed());
         let timeout = if !delay.is_zero() && mailbox.prepare_sleep() { delay } else { Duration::ZERO };
@@ -85,41 +81,21 @@ impl ArrayGroup {
         self.transport.flush(now);
     }
 
-    /// Like `send`, for a thread that callers wait for. It leaves large jobs to `senders`, and writes to at most
-    /// one member's socket itself, because each write can take tens of microseconds to wake that member.
-    pub fn send_in_steps(&mut self, now: Timestamp, senders: Option<&JobSender>, reports: &mut Reports) {
+    /// Like `send`, for a thread that callers wait for.
+    pub fn dispatch_sends(&mut self, now: Timestamp, dispatcher: &mut Dispatcher, reports: &mut Reports) {
         for array in self.arrays.iter_mut().filter(|array| array.deadline <= now) {
-            array.defer_send(now, &mut self.transport, senders, reports);
+            array.defer_send(now, &mut self.transport, dispatcher, reports);
         }
-        self.has_jobs = self.run_next_job(now, senders);
+        dispatcher.start_sends(now, &mut self.transport);
         self.transport.flush(now);
-    }
-
-    /// Returns true after a write to a member's socket, and false if no job is left.
-    fn run_next_job(&mut self, now: Timestamp, senders: Option<&JobSender>) -> bool {
-        while let Some(mut job) = self.transport.take_send_job() {
-            if let Some(senders) = senders.filter(|_| job.count_sectors() >= MIN_JOB_SECTORS) {
-                let _ = senders.send(Job::Send(job));
-            } else {
-                job.run();
-                self.transport.finish_send_job(now, job);
-                return true;
-            }
-        }
-        false
-    }
-
-    /// Only the cache array's group has jobs.
-    pub fn finish_job(&mut self, now: Timestamp, job: FinishedJob) {
-        match job {
-            FinishedJob::Encode(entry) => self.arrays[0].handle_encoded_entry(entry),
-            FinishedJob::Send(job) => self.transport.finish_send_job(now, job),
-        }
     }
 
     pub fn stop(mut self, now: Timestamp) {
         self.arrays.iter_mut().for_each(|array| array.send_final_commit(now, &mut self.transport));
         self.transport.flush(now);
-        while self.run_next_job(now, None) {}
+        while let Some(mut job) = self.transport.take_send_job() {
+            job.run();
+            self.transport.finish_send_job(now, job);
+        }
     }
 }

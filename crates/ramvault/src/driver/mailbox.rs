@@ -34,6 +34,12 @@ pub(super) fn create_mailbox<T>(wake: WakeFunction) -> (Sender<T>, Receiver<T>) 
     (Sender { state: Arc::clone(&state), queue: sender, wake }, Receiver { state, queue: receiver })
 }
 
+/// Call it in each idle iteration of a polling loop. The kernel often queues a woken thread behind a running one
+/// although other CPUs are idle, and without this call it waits there for milliseconds (`journal/commit-path.md`).
+pub(super) fn yield_cpu() {
+    std::thread::yield_now();
+}
+
 impl<T> Sender<T> {
     /// Returns the message if the mailbox is closed. Otherwise the receiver gets it, at the latest from `close`.
     pub fn send(&self, message: T) -> Result<(), T> {

@@ -3,11 +3,11 @@
 //! ```text
 //! callers --calls--> volume thread --commands--> home threads, each with fixed arrays
 //!    ^----results----'    |      ^----events-----'
-//!                         '<--large jobs--> sender threads
+//!                         '<-----jobs-----> sender threads
 //! ```
 //!
 //! The volume thread owns the `VolumeState` and produces every result. It also runs the cache array's writer
-//! and sockets, so a commit needs no other thread.
+//! and reads its acknowledgments. The sender threads write to that array's sockets (`journal/commit-path.md`).
 
 mod array;
 mod batches;
@@ -16,6 +16,7 @@ mod completion;
 mod cutover;
 mod delivery;
 mod descriptors;
+mod dispatch;
 mod group;
 mod home;
 mod mailbox;

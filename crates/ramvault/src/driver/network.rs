@@ -11,11 +11,12 @@ use ramvault_protocol::{ArrayCommand, Timestamp};
 use super::array::Reports;
 use super::batches::HomeBatches;
 use super::delivery::Delivery;
+use super::dispatch::Dispatcher;
 use super::group::ArrayGroup;
 use super::home::{HomeInput, HomeThread};
 use super::mailbox::{self, create_mailbox};
 use super::owner::Arrays;
-use super::senders::{FinishedJob, Job, JobSender, create_job_queue, run_jobs};
+use super::senders::{FinishedJob, Job, SenderPool};
 use crate::set_thread_cpus;
 
 /// Each answers a command, a job or a change of a link, so the volume's limits bound them.
@@ -40,13 +41,12 @@ impl Drop for HomeHandle {
 pub(super) struct Network {
     /// The cache array, if there is one.
     group: ArrayGroup,
-    /// Home `index` belongs to thread `index % homes.len()`.
     homes: Vec<HomeHandle>,
-    home_count: usize,
+    /// For each home array, its thread's index in `homes`.
+    thread_indexes: Vec<usize>,
     batches: HomeBatches,
     batch_deadline: Timestamp,
-    /// `None` without sender threads. Dropping it ends them.
-    senders: Option<JobSender>,
+    dispatcher: Dispatcher,
     threads: Vec<JoinHandle<()>>,
     thread_cpus: Vec<usize>,
     output_sender: Arc<mailbox::Sender<ThreadOutput>>,
@@ -61,10 +61,10 @@ impl Network {
         Self {
             group,
             homes: Vec::new(),
-            home_count,
+            thread_indexes: vec![0; home_count],
             batches: HomeBatches::new(home_count),
             batch_deadline: Timestamp::MAX,
-            senders: None,
+            dispatcher: Dispatcher::default(),
             threads: Vec::new(),
             thread_cpus,
             output_sender: Arc::new(output_sender),
@@ -76,18 +76,20 @@ impl Network {
 
     pub fn start_home_thread(&mut self, group: ArrayGroup) -> io::Result<()> {
         let name = format!("ramvault-home{}", self.homes.len());
+        group.arrays.iter().for_each(|array| self.thread_indexes[array.index] = self.homes.len());
         let (sender, inputs) = create_mailbox(Arc::clone(&group.wake));
         self.homes.push(HomeHandle { inputs: sender, queued_commands: Vec::new() });
         let (outputs, clock_origin) = (Arc::clone(&self.output_sender), self.clock_origin);
         self.start_thread(name, move || HomeThread { group, inputs, outputs, clock_origin }.run())
     }
 
-    pub fn start_sender_threads(&mut self, thread_count: usize) -> io::Result<()> {
-        let (job_sender, jobs) = create_job_queue();
-        self.senders = (thread_count > 0).then_some(job_sender);
+    pub fn start_sender_threads(&mut self, thread_count: usize, polling_count: usize) -> io::Result<()> {
         (0..thread_count).try_for_each(|index| {
-            let (jobs, outputs) = (jobs.clone(), Arc::clone(&self.output_sender));
-            self.start_thread(format!("ramvault-send{index}"), move || run_jobs(&jobs, &outputs))
+            let senders = self.dispatcher.senders.get_or_insert_with(|| SenderPool::new(polling_count));
+            let outputs = Arc::clone(&self.output_sender);
+            // The send fails only while the volume stops.
+            let run = senders.add_thread(move |job| drop(outputs.send(ThreadOutput::Job(job))));
+            self.start_thread(format!("ramvault-send{index}"), run)
         })
     }
 
@@ -105,7 +107,8 @@ impl Network {
 
 impl Arrays for Network {
     fn wait_for_input(&mut self, deadline: Timestamp) {
-        self.group.wait_for_input(self.clock_origin, deadline.min(self.batch_deadline), &self.outputs);
+        let deadline = deadline.min(self.batch_deadline).min(self.dispatcher.deadline.unwrap_or(deadline));
+        self.group.wait_for_input(self.clock_origin, deadline, &self.outputs);
     }
 
     fn receive(&mut self, now: Timestamp, reports: &mut Reports) {
@@ -113,7 +116,15 @@ impl Arrays for Network {
         for output in self.received_outputs.drain(..) {
             match output {
                 ThreadOutput::Reports(other) => reports.append(other),
-                ThreadOutput::Job(job) => self.group.finish_job(now, job),
+                ThreadOutput::Job(FinishedJob::Encode(entry)) => {
+                    self.group.arrays[0].handle_encoded_entry(entry)
+                }
+                ThreadOutput::Job(FinishedJob::Send(job)) => self.group.transport.finish_send_job(now, job),
+                ThreadOutput::Job(FinishedJob::SmallSend(job)) => {
+                    self.dispatcher.record_finished_small_job();
+                    self.group.transport.finish_send_job(now, job);
+                }
+                ThreadOutput::Job(FinishedJob::Deliver) => reports.finished_delivery_count += 1,
                 ThreadOutput::Panic(panic) => resume_unwind(panic),
             }
         }
@@ -121,7 +132,7 @@ impl Arrays for Network {
     }
 
     fn queue_command(&mut self, now: Timestamp, array: usize, command: ArrayCommand) {
-        if array < self.home_count {
+        if array < self.thread_indexes.len() {
             self.batches.push_command(now, array, command);
         } else {
             self.group.handle_command(now, array, command);
@@ -130,26 +141,24 @@ impl Arrays for Network {
 
     fn send(&mut self, now: Timestamp, open_operation_count: usize, reports: &mut Reports) {
         self.batch_deadline = self.batches.take_commands(now, open_operation_count, |array, command| {
-            let thread = array % self.homes.len();
-            self.homes[thread].queued_commands.push((array, command));
+            self.homes[self.thread_indexes[array]].queued_commands.push((array, command));
         });
         // The homes go first, because an operation that waits for a read still has its commit ahead.
         for home in self.homes.iter_mut().filter(|home| !home.queued_commands.is_empty()) {
             // The send fails only after a panic, which `receive` reports.
             let _ = home.inputs.send(HomeInput::Commands(mem::take(&mut home.queued_commands)));
         }
-        self.group.send_in_steps(now, self.senders.as_ref(), reports);
+        self.group.dispatch_sends(now, &mut self.dispatcher, reports);
     }
 
     fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery> {
-        let Some(senders) = &self.senders else { return Some(delivery) };
-        // The send fails only after every sender thread has panicked, which stops the volume.
-        let _ = senders.send(Job::Deliver(delivery));
+        let Some(senders) = &self.dispatcher.senders else { return Some(delivery) };
+        senders.submit_job(Job::Deliver(delivery));
         None
     }
 
     fn stop(self, now: Timestamp) {
-        drop((self.homes, self.senders));
+        drop((self.homes, self.dispatcher));
         self.group.stop(now);
         self.threads.into_iter().for_each(|thread| drop(thread.join()));
     }

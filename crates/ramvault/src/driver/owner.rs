@@ -120,7 +120,8 @@ impl Owner {
             if !inputs.is_empty() {
                 polling_deadline = now + self.polling_duration;
             }
-            if !inputs.is_empty() || !reports.is_empty() || deadline <= now {
+            let is_idle = inputs.is_empty() && reports.is_empty() && now < deadline;
+            if !is_idle {
                 self.apply_reports(now, &mut reports);
                 // Before the inputs too, so that the writes that wait for a line get the freed ones.
                 self.volume.wake_line_waiters();
@@ -149,6 +150,9 @@ impl Owner {
             }
             arrays.send(now, self.volume.get_backlog_count(), &mut reports);
             let can_sleep = now >= polling_deadline && reports.is_empty() && mailbox.prepare_sleep();
+            if is_idle && !can_sleep {
+                mailbox::yield_cpu();
+            }
             arrays.wait_for_input(if can_sleep { deadline } else { Timestamp::ZERO });
             mailbox.finish_sleep();
         }

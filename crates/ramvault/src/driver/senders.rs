@@ -1,52 +1,219 @@
-//! Threads that encode the cache array's large entries, write its large frames and deliver large batches of answers
-//! (`journal/one-owner.md`).
+//! Threads that write to the cache array's sockets, encode its large entries and deliver large batches of answers
+//! (`journal/commit-path.md`).
+//!
+//! A thread is *available* while it is awake and runs no large job. Up to `polling_count` available threads, or else
+//! one, take the small jobs. Another thread is woken only to replace one that has started a large job.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender};
 use ramvault_protocol::{EncodeJob, EncodedEntry};
 use ramvault_transport::SendJob;
 
-use super::array::Reports;
 use super::delivery::Delivery;
 use super::mailbox;
-use super::network::ThreadOutput;
+
+/// About one round trip on one machine. A longer time would keep the threads busy at low rates.
+const POLLING_DURATION: Duration = Duration::from_micros(200);
 
 pub(super) enum Job {
     Encode(EncodeJob),
     Send(SendJob),
+    /// The only job that is not large: it takes about as long as waking another thread.
+    SmallSend(SendJob),
     Deliver(Delivery),
 }
 
 pub(super) enum FinishedJob {
     Encode(EncodedEntry),
     Send(SendJob),
+    SmallSend(SendJob),
+    Deliver,
 }
 
-pub(super) type JobSender = crossbeam_channel::Sender<Job>;
-type JobReceiver = crossbeam_channel::Receiver<Job>;
-
-/// It holds at most the entries of the writer's window, one job for each link, and `MAX_OPEN_JOBS` deliveries.
-pub(super) fn create_job_queue() -> (JobSender, JobReceiver) {
-    crossbeam_channel::unbounded()
-}
-
-pub(super) fn run_jobs(jobs: &JobReceiver, outputs: &mailbox::Sender<ThreadOutput>) {
-    for job in jobs {
-        let output = match job {
-            Job::Encode(job) => {
-                let entry = job.run();
-                // Before the entry can commit, so that `wait_erased` finds no plaintext here.
-                drop(job);
-                ThreadOutput::Job(FinishedJob::Encode(entry))
-            }
-            Job::Deliver(mut delivery) => {
+impl Job {
+    /// Consumes the job before its result is known, so that `wait_erased` finds no plaintext in it.
+    fn run(self) -> FinishedJob {
+        match self {
+            Self::Encode(job) => FinishedJob::Encode(job.run()),
+            Self::Deliver(mut delivery) => {
                 delivery.run();
-                ThreadOutput::Reports(Reports { finished_delivery_count: 1, ..Reports::default() })
+                FinishedJob::Deliver
             }
-            Job::Send(mut job) => {
+            Self::Send(mut job) => {
                 job.run();
-                ThreadOutput::Job(FinishedJob::Send(job))
+                FinishedJob::Send(job)
             }
+            Self::SmallSend(mut job) => {
+                job.run();
+                FinishedJob::SmallSend(job)
+            }
+        }
+    }
+}
+
+enum Signal {
+    Wake,
+    Stop,
+}
+
+struct JobQueue {
+    /// At most the entries of the writer's window, one job for each session, and `MAX_OPEN_JOBS` deliveries.
+    jobs: (Sender<Job>, Receiver<Job>),
+    /// Sleeping threads wait here and not on `jobs`, so a job that a polling thread takes wakes no other.
+    signals: (Sender<Signal>, Receiver<Signal>),
+    /// Includes one thread for each `Signal::Wake` in `signals`.
+    available_count: AtomicUsize,
+    polling_count: usize,
+}
+
+/// Dropping it ends the threads, once they have run the queued jobs.
+pub(super) struct SenderPool {
+    queue: Arc<JobQueue>,
+    thread_count: usize,
+}
+
+impl SenderPool {
+    /// With a `polling_count` of 0, a thread sleeps as soon as it finds no job.
+    pub fn new(polling_count: usize) -> Self {
+        let queue = JobQueue {
+            jobs: crossbeam_channel::unbounded(),
+            signals: crossbeam_channel::unbounded(),
+            available_count: AtomicUsize::new(0),
+            polling_count,
         };
-        // The send fails only while the volume stops.
-        let _ = outputs.send(output);
+        Self { queue: Arc::new(queue), thread_count: 0 }
+    }
+
+    /// Returns the function of one more thread, which passes each result to `finish_job`.
+    pub fn add_thread<F: Fn(FinishedJob)>(&mut self, finish_job: F) -> impl FnOnce() + use<F> {
+        self.thread_count += 1;
+        let queue = Arc::clone(&self.queue);
+        move || {
+            while let Ok(Signal::Wake) = queue.signals.1.recv() {
+                queue.run_jobs(&finish_job);
+            }
+            queue.jobs.1.try_iter().for_each(|job| finish_job(job.run()));
+        }
+    }
+
+    pub fn get_polling_count(&self) -> usize {
+        self.queue.polling_count
+    }
+
+    pub fn submit_job(&self, job: Job) {
+        self.queue.jobs.0.send(job).expect("the queue holds its own receiver");
+        self.queue.wake_thread_if_needed();
+    }
+}
+
+impl Drop for SenderPool {
+    fn drop(&mut self) {
+        (0..self.thread_count).for_each(|_| self.queue.send_signal(Signal::Stop));
+    }
+}
+
+impl JobQueue {
+    fn send_signal(&self, signal: Signal) {
+        self.signals.0.send(signal).expect("the queue holds its own receiver");
+    }
+
+    fn get_available_limit(&self) -> usize {
+        self.polling_count.max(1)
+    }
+
+    /// Call it after each new job and each decrement of `available_count`. Of two that race, one sees the other.
+    fn wake_thread_if_needed(&self) {
+        let add_thread =
+            |count| (count < self.get_available_limit() && count < self.jobs.1.len()).then(|| count + 1);
+        if self.available_count.fetch_update(SeqCst, SeqCst, add_thread).is_ok() {
+            self.send_signal(Signal::Wake);
+        }
+    }
+
+    /// Returns when this thread should sleep. It is counted in `available_count` only until then.
+    fn run_jobs(&self, finish_job: &impl Fn(FinishedJob)) {
+        let polling_duration = if self.polling_count == 0 { Duration::ZERO } else { POLLING_DURATION };
+        let (mut job_time, mut large_job_time) = (Instant::now(), Instant::now());
+        loop {
+            let job = self.jobs.1.try_recv().ok();
+            let is_idle = job.is_none();
+            match job {
+                Some(job @ Job::SmallSend(_)) => {
+                    finish_job(job.run());
+                    job_time = Instant::now();
+                }
+                Some(job) => {
+                    self.available_count.fetch_sub(1, SeqCst);
+                    self.wake_thread_if_needed();
+                    finish_job(job.run());
+                    self.available_count.fetch_add(1, SeqCst);
+                    job_time = Instant::now();
+                    large_job_time = job_time;
+                    continue;
+                }
+                None => mailbox::yield_cpu(),
+            }
+            let now = Instant::now();
+            let has_timed_out = is_idle && now >= job_time + polling_duration;
+            // Small jobs alone would keep every thread that was ever woken polling.
+            let is_surplus =
+                |count| count > self.get_available_limit() && now >= large_job_time + polling_duration;
+            let remove_thread = |count| (has_timed_out || is_surplus(count)).then(|| count - 1);
+            if self.available_count.fetch_update(SeqCst, SeqCst, remove_thread).is_ok() {
+                return self.wake_thread_if_needed();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Barrier, mpsc};
+    use std::thread;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(60);
+
+    fn submit_jobs(pool: &SenderPool, count: usize) {
+        (0..count).for_each(|_| pool.submit_job(Job::Deliver(Delivery::default())));
+    }
+
+    #[test]
+    fn a_job_that_races_with_a_thread_going_to_sleep_is_run() {
+        for (polling_count, thread_count) in [(0, 1), (0, 3), (1, 1), (2, 3)] {
+            let (mut pool, (sender, results)) = (SenderPool::new(polling_count), mpsc::channel());
+            let threads = Vec::from_iter((0..thread_count).map(|_| {
+                let sender = sender.clone();
+                thread::spawn(pool.add_thread(move |_| sender.send(()).unwrap()))
+            }));
+            for round in 0..1_000 {
+                let end_time = Instant::now() + POLLING_DURATION * polling_count.min(1) as u32;
+                while Instant::now() < end_time + Duration::from_nanos(round % 100 * 50) {}
+                let job_count = 1 + round as usize % 3;
+                submit_jobs(&pool, job_count);
+                (0..job_count).for_each(|_| results.recv_timeout(TIMEOUT).expect("a wakeup was lost"));
+            }
+            submit_jobs(&pool, 100);
+            drop(pool);
+            threads.into_iter().for_each(|thread| thread.join().unwrap());
+            assert_eq!(results.try_iter().count(), 100);
+        }
+    }
+
+    #[test]
+    fn large_jobs_run_on_all_threads_at_once() {
+        let (mut pool, (sender, results)) = (SenderPool::new(1), mpsc::channel());
+        let barrier = Arc::new(Barrier::new(4));
+        for _ in 0..4 {
+            let (barrier, sender) = (Arc::clone(&barrier), sender.clone());
+            thread::spawn(pool.add_thread(move |_| drop(sender.send(barrier.wait()))));
+        }
+        submit_jobs(&pool, 4);
+        assert_eq!((0..4).map_while(|_| results.recv_timeout(TIMEOUT).ok()).count(), 4);
     }
 }

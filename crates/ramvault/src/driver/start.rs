@@ -8,7 +8,7 @@ use futures_channel::oneshot;
 use ramvault_channel::{LocalNode, generate_random_bytes};
 use ramvault_protocol::volume::{VolumeConfig, VolumeLayout, VolumeState};
 use ramvault_protocol::{ArrayWriter, Timestamp, WriterSetup};
-use ramvault_transport::EndpointSetup;
+use ramvault_transport::{EndpointSetup, get_lane};
 
 use super::array::ArrayConnection;
 use super::call::Request;
@@ -22,6 +22,9 @@ use crate::{Addresses, Credential, Error, Options, set_thread_cpus};
 /// An epoll instance, its clone for the endpoints, and an eventfd.
 const DESCRIPTORS_PER_THREAD: usize = 3;
 
+/// A large enclave has this many threads, each with sessions of its own. A wrong value only costs packets.
+const LANE_COUNT: u8 = 4;
+
 /// How long the volume thread polls after its last call.
 const POLLING_DURATION: Duration = Duration::from_micros(500);
 
@@ -32,6 +35,18 @@ pub(crate) trait StateConstructor:
 }
 
 impl<F: FnOnce(VolumeLayout, VolumeConfig, Timestamp) -> VolumeState<Request>> StateConstructor for F {}
+
+/// Returns each home's thread. The threads get equal shares, and homes with equal `session_keys` get as few threads
+/// as possible, because only the arrays of one thread share sessions and packets.
+fn assign_threads<K: Eq>(session_keys: Vec<K>, thread_count: usize) -> Vec<usize> {
+    let mut homes = Vec::from_iter(0..session_keys.len());
+    homes.sort_by_cached_key(|&home| session_keys.iter().position(|key| *key == session_keys[home]));
+    let mut thread_indexes = vec![0; homes.len()];
+    for (rank, &home) in homes.iter().enumerate() {
+        thread_indexes[home] = rank * thread_count / homes.len();
+    }
+    thread_indexes
+}
 
 impl Driver {
     /// Starts the attach, whose result arrives through the receiver. `addresses` must be validated.
@@ -53,10 +68,14 @@ impl Driver {
         let home_groups = (0..home_thread_count).map(|_| ArrayGroup::new(Arc::clone(&node)));
         let mut home_groups: Vec<_> = home_groups.collect::<io::Result<_>>().map_err(convert_error)?;
 
+        let homes = credential.homes().iter().zip(addresses.iter_arrays());
+        let session_keys =
+            homes.map(|(genesis, addresses)| (addresses, get_lane(genesis.compute_id(), LANE_COUNT)));
+        let thread_indexes = assign_threads(session_keys.collect(), home_thread_count);
         for (array, (genesis, addresses)) in credential.iter_arrays().zip(addresses.iter_arrays()).enumerate()
         {
             let is_home = array < home_count;
-            let group = if is_home { &mut home_groups[array % home_thread_count] } else { &mut volume_group };
+            let group = if is_home { &mut home_groups[thread_indexes[array]] } else { &mut volume_group };
             let endpoint = group.transport.add_endpoint(EndpointSetup {
                 genesis,
                 addresses: addresses.iter().cloned().map(Some).collect(),
@@ -82,7 +101,9 @@ impl Driver {
         let polling_duration = if options.polling { POLLING_DURATION } else { Duration::ZERO };
         let io_cpus = options.tuning.io_thread_cpus.clone();
         let mut network = Network::new(volume_group, home_count, driver.clock_origin, io_cpus);
-        network.start_sender_threads(options.sender_thread_count).map_err(convert_error)?;
+        network
+            .start_sender_threads(options.sender_thread_count, options.get_polling_sender_count())
+            .map_err(convert_error)?;
         for group in home_groups {
             network.start_home_thread(group).map_err(convert_error)?;
         }
@@ -99,5 +120,15 @@ impl Driver {
             .spawn(run_thread)
             .map_err(convert_error)?;
         Ok((driver, attach_receiver))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn homes_that_can_share_sessions_share_a_thread() {
+        assert_eq!(super::assign_threads("abcabcab".chars().collect(), 2), [0, 0, 1, 0, 1, 1, 0, 1]);
+        assert_eq!(super::assign_threads("abab".chars().collect(), 2), [0, 1, 0, 1]);
+        assert_eq!(super::assign_threads("aaa".chars().collect(), 3), [0, 1, 2]);
     }
 }
