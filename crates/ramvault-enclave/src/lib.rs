@@ -2,7 +2,6 @@
 //! The host starts the `ramvault-enclave` binary and drives it through [`control`]. See `docs/enclave.md`.
 
 mod acceptor;
-mod available_memory;
 pub mod control;
 mod enclave;
 mod event_loop;
@@ -16,8 +15,8 @@ mod memory;
 mod notice;
 mod table;
 
-pub use available_memory::{CgroupCharge, read_available_bytes, read_uncharged_bytes};
 pub use event_loop::run_enclave;
 pub use log::LossyLog;
 pub use memory::{MAX_TABLE_BYTES, disable_core_dumps};
 pub use ramvault_codec::rely_on_zeroing_allocator;
+pub use ramvault_memory::{CgroupCharge, read_available_bytes, read_uncharged_bytes};

@@ -6,8 +6,8 @@ use ramvault_memory::{get_lock_limit_bytes, lock_all_pages};
 use ramvault_protocol::MemoryPlan;
 use rustix::process::{Resource, Rlimit, setrlimit};
 
-use crate::available_memory::read_available_bytes;
 use crate::control::{MemoryLock, RequestError};
+use ramvault_memory::read_available_bytes;
 
 /// The limit on all tables of an enclave: 32 GiB, about 76 million cells of the standard geometry.
 pub const MAX_TABLE_BYTES: u64 = 32 << 30;

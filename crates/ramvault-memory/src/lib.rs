@@ -1,15 +1,19 @@
-//! Keeps a process's memory out of core files and swap.
+//! Keeps a process's memory out of core files and swap, and tells how much more it may use.
 //!
 //! Each call covers the whole process, because secrets also reach stacks and callers' buffers
 //! (`journal/signer-memory.md`).
 
 #![forbid(unsafe_code)]
 
+mod available_memory;
+
 use std::io;
 
 use memmap2::MmapOptions;
 use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
+
+pub use available_memory::{CgroupCharge, read_available_bytes, read_uncharged_bytes};
 
 /// Excludes this process from core dumps. It also denies `ptrace` and `/proc/PID/mem` to processes
 /// without `CAP_SYS_PTRACE`.

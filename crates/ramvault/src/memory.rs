@@ -1,13 +1,18 @@
-//! Keeps the credential and the plaintext out of core files and swap (`journal/signer-memory.md`).
+//! Keeps the credential and the plaintext out of core files and swap (`journal/signer-memory.md`), and
+//! decides whether a whole volume fits.
 
 use std::io;
 
-use ramvault_memory::{disable_core_dumps, get_lock_limit_bytes, is_swap_enabled, lock_all_pages};
+use ramvault_memory::{
+    disable_core_dumps, get_lock_limit_bytes, is_swap_enabled, lock_all_pages, read_available_bytes,
+};
 
 use crate::{Address, Addresses, Error};
 
 /// Set to 1 where swap is encrypted, or disabled for the signer's cgroup.
 const ALLOW_SWAP_VARIABLE: &str = "RAMVAULT_ALLOW_SWAP";
+/// A body with its allocation and its table slots.
+const RESIDENT_SECTOR_BYTES: u64 = 4_400;
 
 /// The caller's heap has no known bound. Growth by the whole limit fits only if the kernel does not enforce it.
 fn lock_process_memory() -> io::Result<()> {
@@ -36,6 +41,14 @@ pub(crate) fn require_memory_protection(addresses: &Addresses) -> Result<(), Err
          RLIMIT_MEMLOCK is {limit}; run `swapoff -a`, set LimitMEMLOCK=infinity (ulimit -l unlimited), or set \
          {ALLOW_SWAP_VARIABLE}=1 if the swap is encrypted"
     )))
+}
+
+/// Whether all `sector_count` sectors take at most half of the memory that the machine and the cgroups have available.
+pub(crate) fn does_volume_fit(sector_count: u64, addresses: &Addresses) -> bool {
+    // The tables of a local cluster grow on this machine too, by 1.6 times the volume.
+    let factor = if is_local_cluster(addresses) { 4 } else { 2 };
+    read_available_bytes()
+        .is_some_and(|available_bytes| sector_count * RESIDENT_SECTOR_BYTES * factor <= available_bytes)
 }
 
 /// A cluster from `ramvault up` is a test, whose credential is on this machine's disk anyway.

@@ -110,6 +110,7 @@ fn run_migration(
         operation_timeout: OPERATION_TIMEOUT,
         max_open_operations: 4 * WINDOW,
         polling: false,
+        keep_volume_if_it_fits: false,
         sender_thread_count: 0,
         ..Options::default()
     };

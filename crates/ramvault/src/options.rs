@@ -55,9 +55,12 @@ pub struct Options {
     pub sender_thread_count: usize,
     /// Whether a write goes to the cache array or to its home.
     pub write_routing: WriteRouting,
-    /// Loads every sector in the background and keeps it, so that every update takes one round trip. It is off
-    /// because it takes 4.4 KB of memory per written sector, and reads the whole volume after each attach. Turn
-    /// it on if updates of cold sectors decide the latency (`journal/hot-sectors.md`).
+    /// Sets [`keep_volume_in_memory`](Self::keep_volume_in_memory) if the volume takes at most half of the available
+    /// memory, and `read_cache_sectors` has its default. It is on. Turn it off in a program that makes only a few calls.
+    pub keep_volume_if_it_fits: bool,
+    /// Loads every sector in the background and keeps it, so that every update takes one round trip. That takes 4.4 KB
+    /// of memory per written sector, and reads the whole volume after each attach (`journal/preload.md`). It is off
+    /// because it ignores the available memory. Turn it on for a volume that fits, but takes more than half.
     pub keep_volume_in_memory: bool,
     /// Has no effect. Programs written for release 0.3.0 may set it.
     pub relay_interval: Option<Duration>,
@@ -78,6 +81,7 @@ impl Default for Options {
             sender_thread_count: (get_core_count() / CORES_PER_SENDER_THREAD)
                 .min(MAX_DEFAULT_SENDER_THREAD_COUNT),
             write_routing: config.write_routing,
+            keep_volume_if_it_fits: true,
             keep_volume_in_memory: config.keep_volume_in_memory,
             tuning: Tuning::default(),
             relay_interval: None,
@@ -131,8 +135,11 @@ impl Options {
         }
     }
 
-    pub(crate) fn create_volume_config(&self) -> VolumeConfig {
+    pub(crate) fn create_volume_config(&self, does_volume_fit: impl FnOnce() -> bool) -> VolumeConfig {
         let defaults = VolumeConfig::default();
+        // A program that sizes the read cache has chosen how much memory the volume takes.
+        let may_keep_volume =
+            self.keep_volume_if_it_fits && self.read_cache_sectors == defaults.read_cache_sectors;
         VolumeConfig {
             attach_timeout: self.attach_timeout,
             operation_timeout: self.operation_timeout,
@@ -140,7 +147,7 @@ impl Options {
             max_open_writes: self.max_open_operations.max(defaults.max_open_writes),
             read_cache_sectors: self.read_cache_sectors,
             write_routing: self.write_routing,
-            keep_volume_in_memory: self.keep_volume_in_memory,
+            keep_volume_in_memory: self.keep_volume_in_memory || (may_keep_volume && does_volume_fit()),
             ..defaults
         }
     }
@@ -156,4 +163,27 @@ impl Options {
 
 fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_volume_that_fits_is_kept_unless_the_program_has_limited_its_memory() {
+        let cases = [
+            (Options::default(), true, true),
+            (Options::default(), false, false),
+            (Options { keep_volume_if_it_fits: false, ..Options::default() }, true, false),
+            (Options { read_cache_sectors: 1_000, ..Options::default() }, true, false),
+            (Options { keep_volume_in_memory: true, ..Options::default() }, false, true),
+        ];
+        for (options, does_fit, expected) in cases {
+            assert_eq!(
+                options.create_volume_config(|| does_fit).keep_volume_in_memory,
+                expected,
+                "{options:?}"
+            );
+        }
+    }
 }

@@ -59,6 +59,8 @@ fn create_options(layout: &Layout) -> Options {
     options.sender_thread_count = options.sender_thread_count.min(MAX_SENDER_THREADS);
     // Without spares a commit waits for all 13 members, and a long request for the slowest of all homes.
     options.tuning.late_member_margin = Some(5);
+    // The client has a page cache of its own.
+    options.keep_volume_if_it_fits = false;
     options
 }
 

@@ -73,6 +73,7 @@ fn run_operation<T>(
     let options = Options {
         attach_timeout: ATTACH_TIMEOUT,
         operation_timeout: OPERATION_TIMEOUT,
+        keep_volume_if_it_fits: false,
         ..Options::default()
     };
     let volume = block_on(arguments.attach.attach(&cluster, &credential, options))?;

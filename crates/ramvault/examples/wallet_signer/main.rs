@@ -13,7 +13,7 @@ use std::io::{BufRead, Read, Write};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use ramvault::{Addresses, Credential, Error, InvalidArgument, Lifecycle, Volume};
+use ramvault::{Addresses, Credential, Error, InvalidArgument, Lifecycle, Options, Volume};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -25,7 +25,7 @@ use wallet::{AttemptFailed, LimitReached, Payment};
 const MAX_REQUEST_BYTES: usize = 4096;
 /// Several times the stack that a request uses.
 const WIPED_STACK_BYTES: usize = 256 << 10;
-const USAGE: &str = "usage: wallet_signer CREDENTIAL_FILE ADDRESSES_FILE
+const USAGE: &str = "usage: wallet_signer [standby] CREDENTIAL_FILE ADDRESSES_FILE
        wallet_signer link CREDENTIAL_FILE ADDRESSES_FILE CREDENTIAL_FILE ADDRESSES_FILE...";
 
 #[derive(Deserialize)]
@@ -48,7 +48,14 @@ fn main() -> anyhow::Result<()> {
         }
         [credential_path, addresses_path] => {
             let (credential, addresses) = load_volume_files(credential_path, addresses_path)?;
-            serve_requests(&credential, &addresses)
+            serve_requests(&credential, &addresses, None)
+        }
+        [command, credential_path, addresses_path] if command == "standby" => {
+            let (credential, addresses) = load_volume_files(credential_path, addresses_path)?;
+            let volume =
+                ramvault::block_on(Volume::wait_for_takeover(&credential, &addresses, Options::default()))?;
+            writeln!(std::io::stderr(), "took over with epoch {}", volume.epoch())?;
+            serve_requests(&credential, &addresses, Some(start_signer(volume)))
         }
         _ => bail!(USAGE),
     }
@@ -65,10 +72,13 @@ fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
     serde_json::from_slice(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes))
 }
 
-fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Result<()> {
-    // Every instance starts as a standby, and takes over when a request reaches it. Attaching fences the
-    // previous signer, so a wrong failover decision costs time, never a counter.
-    let mut signer = None;
+/// Without `signer`, it takes over when a request reaches it. Attaching fences the previous signer, so a wrong
+/// failover decision costs time, never a counter.
+fn serve_requests(
+    credential: &Credential,
+    addresses: &Addresses,
+    mut signer: Option<Signer>,
+) -> anyhow::Result<()> {
     while let Some(line) = read_line(&mut std::io::stdin().lock())? {
         // `exit_when_fenced` waits for this lock, so a request that has started gets its answer.
         let mut output = std::io::stdout().lock();
@@ -94,6 +104,11 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
         ramvault::block_on(signer.volume.close())?;
     }
     Ok(())
+}
+
+fn start_signer(volume: Volume) -> Signer {
+    exit_when_fenced(&volume);
+    Signer { volume }
 }
 
 /// Ends an idle process too. The volume proves each answer current, so an outage needs no timeout here.
@@ -159,11 +174,7 @@ async fn handle_request(
     let request = parse_json(line)?;
     let signer = match signer {
         Some(signer) => signer,
-        None => {
-            let volume = Volume::attach(credential, addresses).await?;
-            exit_when_fenced(&volume);
-            signer.insert(Signer { volume })
-        }
+        None => signer.insert(start_signer(Volume::attach(credential, addresses).await?)),
     };
     Ok(match request {
         Request::Create { wallet, balance } => json!({ "ok": signer.create_wallet(wallet, balance).await? }),

@@ -17,6 +17,7 @@ use super::mailbox::create_mailbox;
 use super::network::Network;
 use super::owner::{AttachResult, Owner};
 use super::{Driver, reserve_descriptors};
+use crate::memory::does_volume_fit;
 use crate::{Addresses, Credential, Error, Options, set_thread_cpus};
 
 /// An epoll instance, its clone for the endpoints, and an eventfd.
@@ -108,7 +109,8 @@ impl Driver {
             network.start_home_thread(group).map_err(convert_error)?;
         }
 
-        let volume = create_state(layout, options.create_volume_config(), Timestamp::ZERO);
+        let config = options.create_volume_config(|| does_volume_fit(layout.capacity(), addresses));
+        let volume = create_state(layout, config, Timestamp::ZERO);
         let (owner, attach_receiver) = Owner::new(Arc::clone(&driver), volume, polling_duration);
         let cpus = options.tuning.volume_thread_cpus.clone();
         let run_thread = move || {

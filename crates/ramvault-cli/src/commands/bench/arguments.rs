@@ -95,11 +95,11 @@ pub struct Arguments {
     #[arg(long, value_enum, default_value = "automatic", help_heading = "Signer")]
     write_routing: Routing,
 
-    /// The size of the read cache; 0 disables it [default: the library's]
+    /// Use a read cache of this size, or none for 0 [default: keep the whole volume if it fits, or else 49152]
     #[arg(long, value_name = "N", help_heading = "Signer")]
     read_cache_sectors: Option<usize>,
 
-    /// Load the whole volume into the signer in the background, and keep it there
+    /// Load the whole volume into the signer and keep it there, even if it takes over half of the available memory
     #[arg(long, help_heading = "Signer")]
     keep_volume_in_memory: bool,
 
@@ -162,6 +162,7 @@ impl Arguments {
         let mut options = Options::default();
         options.polling = self.polling.unwrap_or(options.polling);
         options.read_cache_sectors = self.read_cache_sectors.unwrap_or(options.read_cache_sectors);
+        options.keep_volume_if_it_fits = self.read_cache_sectors.is_none();
         options.keep_volume_in_memory = self.keep_volume_in_memory;
         options.write_routing = match self.write_routing {
             Routing::Automatic => WriteRouting::Automatic,

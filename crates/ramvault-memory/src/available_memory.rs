@@ -1,4 +1,4 @@
-//! How much more memory this process and its children may use. Placement and the enclave's own check share it.
+//! How much more memory this process and its children may use. Placement, the enclave and the signer share it.
 //!
 //! `sysinfo` reports no limit at all if one level of the hierarchy lacks the memory controller's files
 //! (journal/bugs/nested-cgroup-limit-ignored.md).
