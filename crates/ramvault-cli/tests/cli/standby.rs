@@ -1,9 +1,12 @@
 //! What a second signer may do to the first, on real processes.
 
 use std::net::TcpListener;
+use std::time::Duration;
 
-use crate::support::{Signal, TestCluster, send_signal};
+use crate::example_signer::process::SignerProcess;
+use crate::support::{Signal, TestCluster, send_signal, wait_until};
 use ramvault::{Address, ArrayName, Error, Volume, block_on};
+use serde_json::json;
 
 const SECTOR_COUNT: u64 = 64;
 
@@ -50,4 +53,29 @@ fn a_home_without_a_quorum_does_not_block_a_takeover() {
     assert!(signer.read(0).wait().is_err());
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
     write_all_sectors(&successor);
+}
+
+#[test]
+fn one_of_two_standbys_takes_over_and_only_from_a_signer_that_has_died() {
+    let cluster = TestCluster::start(2, SECTOR_COUNT);
+    let (credential, addresses) =
+        (cluster.cluster().load_credential().unwrap(), cluster.cluster().get_addresses());
+    let get_epoch = || block_on(Volume::probe(&credential, &addresses)).unwrap().epoch;
+    let mut signer = SignerProcess::start(&cluster);
+    signer.call(&cluster, &json!({ "create": { "wallet": 1, "balance": 100 } }));
+    let _standbys = [(); 2].map(|()| SignerProcess::start_standby(&cluster));
+
+    // The joiners have no session with the paused signer, which is enough for `attach_if_unused`.
+    signer.send_signal(Signal::STOP);
+    cluster.kill_members(&[0, 1, 2, 3, 4].map(|slot| (2, slot)));
+    cluster.wait_until_healthy();
+    std::thread::sleep(Duration::from_millis(500));
+    signer.send_signal(Signal::CONT);
+    assert_eq!(signer.call(&cluster, &json!({ "show": { "wallet": 1 } }))["ok"]["balance"], 100);
+    assert_eq!(get_epoch(), 1);
+
+    drop(signer);
+    wait_until("a standby takes over", || get_epoch() > 1);
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(get_epoch(), 2);
 }

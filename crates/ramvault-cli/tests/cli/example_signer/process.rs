@@ -43,7 +43,15 @@ pub struct SignerProcess {
 
 impl SignerProcess {
     pub fn start(cluster: &TestCluster) -> Self {
-        let mut child = create_signer_command(cluster).spawn().unwrap();
+        Self::spawn(&mut create_signer_command(cluster))
+    }
+
+    pub fn start_standby(cluster: &TestCluster) -> Self {
+        Self::spawn(Command::new(EXECUTABLE).arg("standby").args(list_volume_files(cluster)))
+    }
+
+    fn spawn(command: &mut Command) -> Self {
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let answers = BufReader::new(child.stdout.take().unwrap());
         Self { child, answers, open_requests: VecDeque::new() }
     }
