@@ -6,11 +6,12 @@ use super::array::ArrayState;
 use super::header::{Header, decode_header};
 use super::lines::LinePool;
 use super::preload::Preload;
+use super::sectors::EntryKey;
 use super::standby::Standby;
 use super::write_back::Eviction;
 use super::{
     AttachCondition, Corruption, InvalidArgument, SectorContent, SectorValue, UnavailableCause, UnknownCause,
-    VolumeError, VolumeLayout, VolumeState, VolumeStatus,
+    VolumeError, VolumeLayout, VolumeState, VolumeStatus, VolumeVersion,
 };
 use crate::{ArrayCommand, Cap, Epoch, ReadError, SectorIndex, StoredValue, Timestamp};
 
@@ -35,6 +36,8 @@ pub(super) struct AttachProgress {
     /// Whether the connected signer has just said that it is restoring sectors, of which it may have the only copy.
     pub is_owner_restoring: bool,
     pub standby: Option<Standby>,
+    /// The lines that hold a sector, until the last label is read.
+    found_lines: Vec<(VolumeVersion, EntryKey)>,
     next_line: u32,
     unread_line_count: u32,
     /// When the last label arrived.
@@ -52,6 +55,7 @@ impl AttachProgress {
             has_takeover_checks: false,
             is_owner_restoring: false,
             standby: None,
+            found_lines: Vec::new(),
             next_line: 0,
             label_time: None,
             unread_line_count: layout.line_count(),
@@ -189,10 +193,11 @@ impl<C> VolumeState<C> {
         self.assign_line(key, line);
         // The predecessor may have crashed before the home had the tombstone.
         self.sectors[key].is_write_through = content.is_some();
-        self.queue_write_back(key, version);
-        match content.or(body.map(SectorContent::Written)).filter(|content| *content != SectorContent::Lost) {
-            Some(content) => self.set_loaded_value(key, SectorValue { version, content }),
-            None => self.preload.add_line(version, sector),
+        self.attach.found_lines.push((version, key));
+        if let Some(content) =
+            content.or(body.map(SectorContent::Written)).filter(|content| *content != SectorContent::Lost)
+        {
+            self.set_loaded_value(key, SectorValue { version, content });
         }
         self.sectors.unpin(key);
         Ok(())
@@ -221,10 +226,29 @@ impl<C> VolumeState<C> {
 
     fn open_homes(&mut self) {
         if self.is_ready() {
-            self.preload.sort_lines();
+            self.queue_found_lines();
             for home in 0..self.layout.home_count() {
                 self.open_home(home);
             }
+        }
+    }
+
+    /// Queues the lines for write-back and for the background load. One sort is faster than inserting each.
+    fn queue_found_lines(&mut self) {
+        let mut lines = mem::take(&mut self.attach.found_lines);
+        lines.sort_unstable_by_key(|&(version, key)| {
+            u128::from(version.epoch) << 96 | u128::from(version.counter) << 32 | u128::from(key)
+        });
+        let mut queues = vec![Vec::new(); self.layout.home_count()];
+        for (version, key) in lines {
+            let entry = &mut self.sectors[key];
+            queues[entry.location.home].push((entry.assign_write_back_order(version), key));
+            if entry.value.is_none() {
+                self.preload.add_line(entry.sector);
+            }
+        }
+        for (state, queue) in self.arrays.iter_mut().zip(queues) {
+            state.write_back_queue.append(&mut queue.into_iter().collect());
         }
     }
 

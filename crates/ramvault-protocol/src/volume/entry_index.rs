@@ -20,6 +20,13 @@ impl EntryIndex {
         Self { chunks: vec![None; (sector_count as usize).div_ceil(CHUNK_LENGTH)] }
     }
 
+    /// Takes the page faults of the first `sector_count` sectors now.
+    pub fn populate(&mut self, sector_count: usize) {
+        for chunk in self.chunks.iter_mut().take(sector_count.div_ceil(CHUNK_LENGTH)) {
+            chunk.get_or_insert_with(create_chunk);
+        }
+    }
+
     fn find_slot(&self, sector: u32) -> Option<&Option<NonZero<EntryKey>>> {
         Some(&self.chunks.get(sector as usize / CHUNK_LENGTH)?.as_ref()?[sector as usize % CHUNK_LENGTH])
     }
@@ -29,8 +36,7 @@ impl EntryIndex {
     }
 
     pub fn set_key(&mut self, sector: u32, key: Option<EntryKey>) {
-        let chunk =
-            self.chunks[sector as usize / CHUNK_LENGTH].get_or_insert_with(|| Box::new([None; CHUNK_LENGTH]));
+        let chunk = self.chunks[sector as usize / CHUNK_LENGTH].get_or_insert_with(create_chunk);
         chunk[sector as usize % CHUNK_LENGTH] = key.and_then(|key| NonZero::new(key + 1));
     }
 
@@ -39,4 +45,8 @@ impl EntryIndex {
             prefetch_range(std::ptr::from_ref(slot).cast(), size_of_val(slot), Access::Write);
         }
     }
+}
+
+fn create_chunk() -> Chunk {
+    Box::new([None; CHUNK_LENGTH])
 }

@@ -15,6 +15,12 @@ impl<T> Pool<T> {
         Self { slots: Vec::with_capacity(capacity), vacant_keys: Vec::new() }
     }
 
+    /// Takes the page faults of the first `count` insertions now. The pool must be new.
+    pub fn populate(&mut self, count: u32) {
+        self.slots.resize_with(count as usize, || None);
+        self.vacant_keys.extend((0..count).rev());
+    }
+
     pub fn len(&self) -> usize {
         self.slots.len() - self.vacant_keys.len()
     }

@@ -10,9 +10,7 @@ use super::header::decode_value;
 use super::preload_window::PreloadWindow;
 use super::read_token::{ReadResult, ReadToken};
 use super::sectors::EntryKey;
-use super::{
-    HomeLocation, SectorContent, SectorValue, VolumeConfig, VolumeLayout, VolumeState, VolumeVersion,
-};
+use super::{HomeLocation, SectorContent, SectorValue, VolumeConfig, VolumeLayout, VolumeState};
 use crate::{Cap, ReadError, SectorIndex, StoredValue, Timestamp};
 
 /// An older batch leaves the window, because its home may be silent.
@@ -34,8 +32,8 @@ struct HomeBatch {
 
 #[derive(Default)]
 pub(super) struct Preload {
-    /// The sectors of which attach found only the label. The next one is last.
-    lines: Vec<(VolumeVersion, u32)>,
+    /// The sectors of which attach found only the label. The most recently written is last, and is loaded first.
+    lines: Vec<u32>,
     open_line_count: usize,
     /// Each home that has indexes left to load and no open batch, and the first of them. They take turns.
     cursors: VecDeque<HomeLocation>,
@@ -59,13 +57,8 @@ impl Preload {
         self.unloaded_count = home_count as u64 * u64::from(layout.get_home_sector_count());
     }
 
-    pub fn add_line(&mut self, version: VolumeVersion, sector: u32) {
-        self.lines.push((version, sector));
-    }
-
-    /// The most recently written sectors are the most likely to be used next.
-    pub fn sort_lines(&mut self) {
-        self.lines.sort_unstable();
+    pub fn add_line(&mut self, sector: u32) {
+        self.lines.push(sector);
     }
 
     fn has_window_for_batch(&self, now: Timestamp) -> bool {
@@ -121,7 +114,7 @@ impl<C> VolumeState<C> {
         let limit =
             self.config.limits.preload_sectors.div_ceil(if is_busy { BUSY_LINE_BATCH_DIVISOR } else { 1 });
         while !Cap::PreloadSectors.mark_if(self.preload.open_line_count >= limit)
-            && let Some((_, sector)) = self.preload.lines.pop()
+            && let Some(sector) = self.preload.lines.pop()
         {
             let Some(key) = self.sectors.find_key(sector) else { continue };
             let entry = &mut self.sectors[key];
@@ -139,7 +132,7 @@ impl<C> VolumeState<C> {
         if std::mem::take(&mut entry.is_preloading) {
             self.preload.open_line_count -= 1;
             if should_retry {
-                self.preload.add_line(VolumeVersion::UNWRITTEN, entry.sector);
+                self.preload.add_line(entry.sector);
             }
         }
     }

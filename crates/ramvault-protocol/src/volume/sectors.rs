@@ -94,6 +94,14 @@ impl SectorTable {
         }
     }
 
+    /// Takes the page faults of an attach that finds `line_count` lines now. The table must be new.
+    pub fn populate(&mut self, line_count: u32) {
+        /// The index then takes no more memory than the entries.
+        const SECTORS_PER_LINE: usize = size_of::<SectorEntry>() / size_of::<EntryKey>();
+        self.entries.populate(line_count);
+        self.index.populate(line_count as usize * SECTORS_PER_LINE);
+    }
+
     /// The previous retention must hold nothing.
     pub fn set_retention(&mut self, layout: &VolumeLayout, config: &VolumeConfig) {
         self.retention = match config.keep_volume_in_memory {

@@ -21,6 +21,7 @@ impl<C> VolumeState<C> {
     pub fn new_standby(layout: VolumeLayout, config: VolumeConfig, now: Timestamp) -> Self {
         let mut state = Self::new(layout, VolumeConfig { may_fence_signer: false, ..config }, now);
         state.attach.standby = Some(Standby { next_inquiry_time: now, absent_since: None });
+        state.sectors.populate(state.layout.line_count());
         state
     }
 
@@ -34,6 +35,9 @@ impl<C> VolumeState<C> {
         let probe = self.arrays[self.layout.cache_array()].probe;
         if let Some(standby) = &mut self.attach.standby {
             let is_absent = probe.is_some_and(|probe| probe.is_reachable && probe.is_owner_absent);
+            if is_absent && standby.absent_since.is_none() {
+                standby.next_inquiry_time = self.now.saturating_add(INQUIRY_INTERVAL);
+            }
             standby.absent_since = is_absent.then(|| standby.absent_since.unwrap_or(self.now));
         }
     }

@@ -34,7 +34,7 @@ impl<C> VolumeState<C> {
     /// Call when `home` may have become able to answer.
     pub(super) fn retry_unproven_lines(&mut self, home: usize) {
         for sector in std::mem::take(&mut self.arrays[home].unproven_lines) {
-            self.preload.add_line(VolumeVersion::UNWRITTEN, sector);
+            self.preload.add_line(sector);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::array::{ArrayWrites, WriteKind};
 use super::header::encode_value;
-use super::sectors::EntryKey;
+use super::sectors::{EntryKey, SectorEntry};
 use super::{MAX_BATCH_SECTORS, OperationId, SectorValue, VolumeState, VolumeVersion};
 use crate::Cap;
 
@@ -20,6 +20,15 @@ pub(super) enum WriteBackOrder {
     Immediate,
     /// On eviction, lowest version first.
     Eviction(VolumeVersion),
+}
+
+impl SectorEntry {
+    /// The caller adds the result to the home's `write_back_queue`.
+    pub(super) fn assign_write_back_order(&mut self, version: VolumeVersion) -> WriteBackOrder {
+        let order =
+            if self.is_write_through { WriteBackOrder::Immediate } else { WriteBackOrder::Eviction(version) };
+        *self.write_back_order.insert(order)
+    }
 }
 
 #[derive(Default)]
@@ -50,12 +59,7 @@ impl<C> VolumeState<C> {
     pub(super) fn queue_write_back(&mut self, key: EntryKey, version: VolumeVersion) {
         self.dequeue_write_back(key);
         let entry = &mut self.sectors[key];
-        let order = if entry.is_write_through {
-            WriteBackOrder::Immediate
-        } else {
-            WriteBackOrder::Eviction(version)
-        };
-        entry.write_back_order = Some(order);
+        let order = entry.assign_write_back_order(version);
         self.arrays[entry.location.home].write_back_queue.insert((order, key));
     }
 

@@ -30,6 +30,9 @@ pub(super) fn resolve_header(cipher: &HeaderCipher, gather: &Gather, index: usiz
 
 /// Returns the header of the newest write of the sector at `index`, if any answer has it.
 pub(super) fn decrypt_header(cipher: &HeaderCipher, gather: &Gather, index: usize) -> Option<[u8; 16]> {
-    let StoredValue::Header(report) = resolve_header(cipher, gather, index)? else { return None };
-    report.header
+    let version = gather.find_newest_version(index)?;
+    let id = StripeId { sector: gather.request.sectors[index].0, version: version.0 };
+    // A discard has no header, and no other write's header authenticates for its version.
+    let mut holders = gather.iter_answers(index).filter(|(_, answer)| answer.version == version);
+    holders.find_map(|(_, answer)| cipher.decrypt(id, *answer.header?).ok())
 }
