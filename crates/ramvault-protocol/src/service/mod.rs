@@ -134,7 +134,8 @@ impl Service {
         }
         let mut is_ready_successor = false;
         match &message.body {
-            Body::Inquire { .. } | Body::Attach(_) => {
+            // A catch-up reply can end a majority seal's level.
+            Body::Inquire { .. } | Body::Attach(_) | Body::CatchUpReply { .. } => {
                 self.member.set_owner_connected(self.is_owner_connected(sessions))
             }
             Body::Join { .. } | Body::RefillCheck { .. } => {
