@@ -27,7 +27,12 @@ The rule also first missed a home that is reported unavailable before its attach
 
 **Tests.** `a_burst_of_writes_to_two_silent_homes_refuses_no_call_to_another`, `a_burst_of_reads_or_discards_to_a_silent_home_refuses_no_call_to_another` and `a_stalled_home_at_its_limit_refuses_only_the_calls_that_would_wait_for_it`.
 
-## Open: the first fifth of `operation_timeout`
+## The first fifth of `operation_timeout`
 
-Until then a silent home looks like a healthy one, which may have all of `max_open_operations`. A lower limit would refuse bursts that a healthy volume serves, and a sent write cannot be withdrawn.
-With the defaults it takes about 16,000 calls per second to the stalled homes. `a_burst_in_the_first_second_of_a_homes_silence_refuses_no_call_to_another` is expected to fail.
+Until then a silent home looks like a healthy one, and about 16,000 calls per second to it took every operation. A lower limit would refuse bursts that a healthy volume serves, and a sent write cannot be withdrawn.
+
+**Fix.** Order tells the two apart without a clock. A home is late once an operation that began after its last answer has succeeded. A late home with 1.5 times its share gets none of the last eighth of the operations.
+
+**Cost.** A closed loop of exactly `max_open_operations` calls, most of them to one of several homes, can now be refused.
+
+**Test.** `a_burst_in_the_first_second_of_a_homes_silence_refuses_no_call_to_another`.
