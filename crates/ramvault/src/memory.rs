@@ -46,7 +46,8 @@ pub(crate) fn require_memory_protection(addresses: &Addresses) -> Result<(), Err
 /// Whether all `sector_count` sectors take at most half of the memory that the machine and the cgroups have available.
 pub(crate) fn does_volume_fit(sector_count: u64, addresses: &Addresses) -> bool {
     // The tables of a local cluster grow on this machine too, by 1.6 times the volume.
-    let factor = if is_local_cluster(addresses) { 4 } else { 2 };
+    let is_local = is_local_cluster(addresses);
+    let factor = if is_local { 4 } else { 2 };
     read_available_bytes()
         .is_some_and(|available_bytes| sector_count * RESIDENT_SECTOR_BYTES * factor <= available_bytes)
 }
