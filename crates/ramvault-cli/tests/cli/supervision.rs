@@ -11,6 +11,8 @@ mod older_enclaves;
 mod repair_budget;
 mod restarts;
 mod returning_hosts;
+mod shared_enclaves;
+mod shared_successors;
 mod silent_members;
 mod unresponsive_enclaves;
 mod wrong_layouts;

@@ -107,3 +107,79 @@ pub(super) fn choose_spare_user(requests: &[SpareRequest], previous_port: Option
     };
     requests.iter().min_by_key(get_rank).map(|request| request.port)
 }
+
+#[cfg(test)]
+mod tests {
+    use ramvault_channel::{Measurement, ReleaseKey};
+
+    use super::*;
+
+    fn create_label(release: u8) -> EnclaveLabel {
+        let certificate = ReleaseKey::generate().sign_release(Measurement([release; 32]), release.into());
+        EnclaveLabel::new(&certificate, ([127, 0, 0, 1], 1).into())
+    }
+
+    fn create_view(release: u8, has_spare_address: bool) -> EnclaveView {
+        EnclaveView {
+            label: create_label(release),
+            is_shared: true,
+            is_closed: false,
+            has_answered: true,
+            is_unresponsive: false,
+            has_primary_address: !has_spare_address,
+            has_spare_address,
+            standing: Standing::ByLabel,
+        }
+    }
+
+    #[test]
+    fn a_port_never_gets_a_third_enclave() {
+        let (old, new) = (create_view(1, false), create_view(2, true));
+        let choose = |enclaves: &[_], release| choose_placement(enclaves, create_label(release));
+        assert_eq!(choose(&[], 1), Some(Placement::Primary));
+        assert_eq!(choose(&[old], 1), Some(Placement::Existing(0)));
+        assert_eq!(choose(&[old], 2), Some(Placement::Spare));
+        assert_eq!(choose(&[EnclaveView { is_unresponsive: true, ..old }], 1), Some(Placement::Spare));
+        assert_eq!(choose(&[EnclaveView { is_shared: false, ..old }], 1), Some(Placement::Spare));
+        assert_eq!(choose(&[EnclaveView { is_closed: true, ..old }], 1), None);
+        assert_eq!(choose(&[new], 3), Some(Placement::Primary));
+        assert_eq!(
+            [1, 2, 3].map(|release| choose(&[new, old], release)),
+            [Some(Placement::Existing(1)), Some(Placement::Existing(0)), None]
+        );
+    }
+
+    #[test]
+    fn an_enclave_is_retained_only_if_the_targets_would_keep_both() {
+        let choose = |enclaves: [_; 2], releases: &[u8]| {
+            choose_retained_enclave(
+                &enclaves,
+                &releases.iter().map(|&release| create_label(release)).collect(),
+            )
+        };
+        let (old, new, duplicate) = (create_view(1, false), create_view(2, true), create_view(1, true));
+        let (hung, dedicated) =
+            (EnclaveView { is_unresponsive: true, ..old }, EnclaveView { is_shared: false, ..old });
+        assert_eq!(
+            [&[1][..], &[2], &[1, 2], &[1, 2, 3]].map(|releases| choose([new, old], releases)),
+            [None; 4]
+        );
+        assert_eq!([choose([new, old], &[3]), choose([new, hung], &[3])], [Some(1), Some(0)]);
+        assert_eq!(choose([new, old], &[2, 3]), Some(0));
+        assert_eq!(
+            [old, hung, dedicated].map(|other| choose([duplicate, other], &[1])),
+            [Some(1), None, Some(0)]
+        );
+    }
+
+    #[test]
+    fn an_empty_slot_gets_the_spare_address_first_and_then_its_previous_user() {
+        let choose = |empty_port, previous_port| {
+            choose_spare_user(
+                &[1, 2, 3].map(|port| SpareRequest { port, has_empty_slot: port == empty_port }),
+                previous_port,
+            )
+        };
+        assert_eq!([choose(0, None), choose(0, Some(2)), choose(3, Some(2))], [Some(1), Some(2), Some(3)]);
+    }
+}
