@@ -102,6 +102,7 @@ tests:
       - {series: 'ramvault_member_spare_shards', values: '10x4 90x15'}
       - {series: 'ramvault_member_spare_shards_limit', values: '100x20'}
       - {series: 'ramvault_member_damaged_sectors', values: '0x4 2x15'}
+      - {series: 'ramvault_member_slow', values: '0x4 1x15'}
       - {series: 'ramvault_commit_latency_seconds_bucket{le="0.001"}', values: '0+100x4 400x15'}
       - {series: 'ramvault_commit_latency_seconds_bucket{le="0.1"}', values: '0+100x20'}
       - {series: 'ramvault_commit_latency_seconds_bucket{le="+Inf"}', values: '0+100x20'}
@@ -113,5 +114,6 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="RamvaultSpareMemoryFull"}', value: 1}
+          - {labels: '{alertname="RamvaultMembersSlow"}', value: 1}
           - {labels: '{alertname="RamvaultSectorsDamaged"}', value: 1}
           - {labels: '{alertname="RamvaultCommitLatencyHigh"}', value: 1}

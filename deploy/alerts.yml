@@ -62,6 +62,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Array {{ $labels.array }} slot {{ $labels.slot }} keeps restarting."
+      - alert: RamvaultMembersSlow
+        expr: sum by (volume, instance) (ramvault_member_slow) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} members on {{ $labels.instance }} answer their peers slowly."
       - alert: RamvaultSpareMemoryFull
         expr: max by (volume, array, role) (ramvault_member_spare_shards / (ramvault_member_spare_shards_limit > 0)) > 0.8
         for: 1m

@@ -96,6 +96,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
         format!("warning: host {name} is drained, and starts no member; `ramvault restart-host {name} --undrain` ends that")
     }));
     lines.extend(format_isolation_warnings(status));
+    lines.extend(format_slow_member_warnings(status));
     lines.extend(format_signer_warning(status));
     lines.extend(status.find_deployment_fault().map(|fault| format!("warning: {fault}")));
     lines.extend(status.hosts.iter().filter_map(|host| Some(format!("warning: {}", host.error.as_ref()?))));
@@ -163,6 +164,26 @@ fn format_isolation_warnings(status: &ClusterStatus) -> Vec<String> {
         let (members, peers) = (format_count(count, "member"), Vec::from_iter(peers).join(", "));
         format!(
             "warning: host {host} has {members} that cannot connect to or from {peers}; check the enclave ports"
+        )
+    };
+    hosts.into_iter().map(format_warning).collect()
+}
+
+/// Returns one line for each host with slow members.
+fn format_slow_member_warnings(status: &ClusterStatus) -> Vec<String> {
+    let mut hosts = BTreeMap::<&str, Vec<&SlotStatus>>::new();
+    for member in status.iter_members().filter(|member| member.report.is_slow) {
+        hosts.entry(&member.host).or_default().push(member);
+    }
+    let format_warning = |(host, members): (&str, Vec<&SlotStatus>)| {
+        let slots = BTreeSet::from_iter(members.iter().map(|member| member.slot));
+        let round_trip_us =
+            members.iter().filter_map(|member| member.report.round_trip_us).max().unwrap_or(0);
+        format!(
+            "warning: host {host} has {} in slots {:?}, with round trips of up to {} ms; check its CPUs and its link",
+            format_count(members.len(), "slow member"),
+            Vec::from_iter(slots),
+            round_trip_us / 1000
         )
     };
     hosts.into_iter().map(format_warning).collect()

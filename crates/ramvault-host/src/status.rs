@@ -6,6 +6,7 @@ mod domains;
 mod handover;
 mod lifecycle;
 mod slot_hosts;
+mod slow_members;
 mod standby;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -186,6 +187,12 @@ pub struct MemberReport {
     pub disconnected_slots: Vec<u8>,
     /// The slots in which it has a session with the member that its record lists.
     pub connected_members: Vec<u8>,
+    /// By slot, the microseconds that each has recently taken to answer it. One member of an enclave measures them.
+    pub peer_round_trips_us: Vec<(u8, u64)>,
+    /// The median of the times that its peers have measured to its enclave. Absent without a signer.
+    pub round_trip_us: Option<u64>,
+    /// `round_trip_us` is far above that of its array's other members.
+    pub is_slow: bool,
     /// It is blank, and the listed member may still run elsewhere.
     pub may_have_incumbent: bool,
     /// It is blank, and the listed member's exit was observed or declared.
@@ -217,6 +224,11 @@ impl From<EnclaveStatus> for MemberReport {
         Self {
             disconnected_slots: links.filter(|(_, link)| !link.is_connected).map(|(slot, _)| slot).collect(),
             connected_members: status.peers.connected.iter().map(|slot| slot.0).collect(),
+            peer_round_trips_us: (status.peers.round_trips.iter())
+                .map(|(slot, time)| (slot.0, time.as_micros() as u64))
+                .collect(),
+            round_trip_us: None,
+            is_slow: false,
             may_have_incumbent: status.may_have_incumbent,
             is_incumbent_dead: member.role == Role::Blank && !status.may_have_incumbent,
             supports_standbys: status.supports_standbys,
@@ -391,15 +403,18 @@ impl ClusterStatus {
                 SlotStatus::new_unanswered(id, &member.host, member.address, member.certificate.release)
             })
         };
-        let members: Vec<_> = layout.iter_members().map(take_answer).collect();
+        let mut members: Vec<_> = layout.iter_members().map(take_answer).collect();
+        slow_members::mark_slow_members(&mut members);
 
         let mut observations = BTreeMap::<usize, Observations>::new();
-        let slots_by_address: BTreeMap<_, _> =
-            members.iter().map(|member| (member.address, member.get_id())).collect();
-        for (host, id) in
-            failed_probes.iter().filter_map(|(host, address)| Some((host, slots_by_address.get(address)?)))
-        {
-            observations.entry(id.array).or_default().failed_probes.insert((host.name.clone(), id.slot));
+        let mut slots_by_address = BTreeMap::<_, Vec<_>>::new();
+        members
+            .iter()
+            .for_each(|member| slots_by_address.entry(member.address).or_default().push(member.get_id()));
+        for (host, address) in &failed_probes {
+            for id in slots_by_address.get(address).into_iter().flatten() {
+                observations.entry(id.array).or_default().failed_probes.insert((host.name.clone(), id.slot));
+            }
         }
         for &(array, answer) in peer_answers {
             observations.entry(array).or_default().peer_answers.push(answer);

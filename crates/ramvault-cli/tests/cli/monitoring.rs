@@ -4,6 +4,9 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use crate::support::alerts::{is_alert_firing, is_no_alert_firing, scrape_address};
 use crate::support::privileges::skip_test;
@@ -75,6 +78,36 @@ fn start_without_alerts() -> (TestCluster, String) {
 #[track_caller]
 fn wait_for_alert(cluster: &TestCluster, before: &str, name: &str) {
     wait_until(&format!("{name} fires"), || is_alert_firing(before, &scrape_metrics(cluster), name));
+}
+
+#[test]
+fn status_and_an_alert_name_slow_members() {
+    let cluster = TestCluster::start_with(&["--arrays=2", "--sectors=64", "--members-per-enclave=2"]);
+    let (_volume, before) = (cluster.attach(), scrape_metrics(&cluster));
+    let (pids, is_finished) =
+        ([0, 1, 2, 3].map(|slot| cluster.get_pid(0, slot)), Arc::new(AtomicBool::new(false)));
+    let should_stop = is_finished.clone();
+    let throttle = std::thread::spawn(move || {
+        while !should_stop.load(Ordering::Relaxed) {
+            for (signal, duration_ms) in [(Signal::STOP, 230), (Signal::CONT, 20)] {
+                pids.iter().for_each(|&pid| send_signal(pid, signal));
+                std::thread::sleep(Duration::from_millis(duration_ms));
+            }
+        }
+    });
+    let expected = Vec::from_iter((0..2).flat_map(|array| (0..4).map(move |slot| (array, slot))));
+    cluster.wait_for_status(|status| {
+        let slow = status.iter_members().filter(|member| member.report.is_slow);
+        slow.map(|member| (member.array, member.slot)).eq(expected.iter().copied())
+    });
+    wait_until("`status` names the slots", || {
+        String::from_utf8_lossy(&cluster.run(&["status"]).stdout)
+            .contains("8 slow members in slots [0, 1, 2, 3]")
+    });
+    wait_for_alert(&cluster, &before, "RamvaultMembersSlow");
+    is_finished.store(true, Ordering::Relaxed);
+    throttle.join().unwrap();
+    cluster.wait_for_status(|status| status.iter_members().all(|member| !member.report.is_slow));
 }
 
 #[test]

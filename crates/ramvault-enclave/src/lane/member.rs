@@ -145,7 +145,7 @@ impl LaneMember {
             MemberRequest::Recover(order) => {
                 member.request_recovery(now, &order).map_err(RequestError::InvalidRecoverOrder)?
             }
-            MemberRequest::SurveyPeers(slots) => self.service.survey_peers(slots),
+            MemberRequest::SurveyPeers(slots) => self.service.survey_peers(now, slots),
         }
         Ok(Response::Done)
     }

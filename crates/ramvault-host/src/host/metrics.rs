@@ -28,7 +28,7 @@ const ARRAY_METRICS: [ArrayMetric; 6] = [
     ("array_lost", "1 if the array can never serve again", |array| (array.state == ArrayState::Lost).into()),
 ];
 
-const MEMBER_METRICS: [MemberMetric; 13] = [
+const MEMBER_METRICS: [MemberMetric; 14] = [
     ("member_up", Gauge, "1 if the enclave answered its host", |slot| slot.has_answered().into()),
     ("member_voter", Gauge, "1 if it is a voter that its peers reach, without damaged sectors", |slot| {
         (slot.is_healthy() && !is_in_minority(slot)).into()
@@ -37,6 +37,9 @@ const MEMBER_METRICS: [MemberMetric; 13] = [
         (!slot.disconnected_hosts.is_empty()
             || (slot.is_voter() && slot.has_answered() && is_in_minority(slot)))
         .into()
+    }),
+    ("member_slow", Gauge, "1 if it answers its peers much later than they answer each other", |slot| {
+        slot.report.is_slow.into()
     }),
     ("member_refill_ratio", Gauge, "Refilled share of the table", |slot| slot.report.refill_progress),
     ("member_provisional_writes", Gauge, "Writes above commit", |slot| slot.report.provisional_count as f64),

@@ -66,7 +66,8 @@ struct State {
     /// An adopted enclave gets it from a layout that names its build.
     certificate: Option<ReleaseCertificate>,
     enclave_key: Option<NodeKey>,
-    attested_at: Option<Instant>,
+    /// Absent until its first evidence is sent.
+    renewal_time: Option<Instant>,
     is_adopted: bool,
     /// Whether `members` is known to be complete. The list of a shared enclave needs its first answer.
     has_all_members: bool,
@@ -228,9 +229,14 @@ impl Enclave {
         self.send_request(&mut self.state.lock(), RequestKind::Other, &request);
     }
 
-    /// `certificate` is that of its build.
-    pub fn set_certificate(&self, certificate: &ReleaseCertificate) {
-        self.state.lock().certificate.get_or_insert_with(|| certificate.clone());
+    /// Gives an adopted enclave that of `certificates` with which it was started.
+    pub fn find_certificate(&self, certificates: &[ReleaseCertificate]) {
+        let mut state = self.state.lock();
+        if state.certificate.is_none() {
+            let is_own =
+                |certificate: &&_| EnclaveLabel::new(certificate, self.primary_address) == self.label;
+            state.certificate = certificates.iter().find(is_own).cloned();
+        }
     }
 
     pub fn renew_evidence(&self, platform_key: &PlatformKey) {
@@ -238,11 +244,11 @@ impl Enclave {
     }
 
     fn send_due_evidence(&self, state: &mut State, platform_key: &PlatformKey) {
-        if state.attested_at.is_none_or(|time| time.elapsed() >= EVIDENCE_RENEWAL_INTERVAL)
+        if state.renewal_time.is_none_or(|time| time <= Instant::now())
             && let Some(evidence) = state.enclave_key.and_then(|key| state.create_evidence(platform_key, key))
             && self.send_request(state, RequestKind::Other, &Request::Attest(evidence))
         {
-            state.attested_at = Some(Instant::now());
+            state.renewal_time = Some(Instant::now() + EVIDENCE_RENEWAL_INTERVAL);
         }
     }
 
@@ -270,10 +276,13 @@ impl Enclave {
         }
     }
 
-    /// Returns whether a shared enclave sends anything before `deadline`.
-    pub fn wait_for_answer(&self, deadline: Instant) -> bool {
-        let (start, mut state) = (Instant::now(), self.state.lock());
-        self.send_probe(&mut state);
+    pub fn request_answer(&self) {
+        self.send_probe(&mut self.state.lock());
+    }
+
+    /// Returns whether the enclave sends anything between `start` and `deadline`, or exits.
+    pub fn wait_for_answer(&self, start: Instant, deadline: Instant) -> bool {
+        let mut state = self.state.lock();
         let is_silent = |state: &mut State| state.last_read_time < Some(start) && state.exit_cause.is_none();
         self.state_changed.wait_while_until(&mut state, is_silent, deadline);
         !is_silent(&mut state)

@@ -55,10 +55,11 @@ impl Supervisor {
     }
 
     pub(super) fn check_shared_enclaves_answer(&self) -> Result<()> {
-        let (deadline, enclaves) =
-            (Instant::now() + SHARED_ANSWER_TIMEOUT, self.shared.monitor.list_enclaves());
+        let (start, mut enclaves) = (Instant::now(), self.shared.monitor.list_enclaves());
+        enclaves.retain(|enclave| enclave.is_shared());
+        enclaves.iter().for_each(|enclave| enclave.request_answer());
         let silent =
-            enclaves.iter().filter(|enclave| enclave.is_shared() && !enclave.wait_for_answer(deadline));
+            enclaves.iter().filter(|enclave| !enclave.wait_for_answer(start, start + SHARED_ANSWER_TIMEOUT));
         check_no_silent_enclave(&Vec::from_iter(silent.map(|enclave| enclave.pid())))
     }
 

@@ -21,6 +21,7 @@ mod protection;
 mod recovery;
 mod repair_budget;
 mod replaced_members;
+mod round_trips;
 mod sharing;
 mod slot;
 mod standby;
@@ -256,7 +257,7 @@ impl Supervisor {
                     listen_address: self.get_listen_address(advertised_address),
                     advertised_address,
                 });
-            table.enclave_limit = layout.enclave_limit;
+            (table.enclave_limit, table.certificates) = (layout.enclave_limit, list_certificates(layout));
             // Only they know what an `AddressTranslator` has put behind an address.
             let listen_addresses: BTreeMap<_, _> =
                 (table.slots.values().filter(|_| self.translator.is_some()))
@@ -410,6 +411,12 @@ impl Supervisor {
             }
         }
     }
+}
+
+fn list_certificates(layout: &Layout) -> Vec<ReleaseCertificate> {
+    let certificates =
+        layout.iter_members().map(|(_, member)| (member.certificate.release, &member.certificate));
+    BTreeMap::from_iter(certificates).into_values().cloned().collect()
 }
 
 impl Drop for Supervisor {

@@ -152,9 +152,7 @@ impl SlotTable {
                 Some(retained_index) if retained_index == index => Standing::Retained,
                 Some(_) => Standing::Superseded,
             });
-            if let Some(target) = targets().find(|target| target.label == enclave.label) {
-                enclave.set_certificate(&target.certificate);
-            }
+            enclave.find_certificate(&self.certificates);
             let view = enclave.get_view();
             let is_needed = targets().any(|target| target.is_shared && view.serves_target(target.label));
             if !is_needed || self.drain_margins.is_some() {

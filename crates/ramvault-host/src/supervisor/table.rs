@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use ramvault_channel::Measurement;
+use ramvault_channel::{Measurement, ReleaseCertificate};
 use ramvault_enclave::control::EnclaveStatus;
 use ramvault_protocol::ArrayId;
 
@@ -40,6 +40,8 @@ pub(super) struct SlotTable {
     pub ports: BTreeMap<u16, Port>,
     /// The layout's arrays. A shared enclave knows its members only by their array's id.
     pub array_indexes: HashMap<ArrayId, usize>,
+    /// All that the layout names. An adopted enclave needs its own for new members and to renew its evidence.
+    pub certificates: Vec<ReleaseCertificate>,
     pub spare_address: Option<SpareAddress>,
     /// The port whose next enclave may start at `spare_address`.
     pub spare_user: Option<u16>,

@@ -20,6 +20,7 @@ use super::launcher::Launcher;
 use super::monitor::Monitor;
 use super::ports::Site;
 use super::repair_budget::{MIN_STATUS_INTERVAL, RepairBudget};
+use super::round_trips::RoundTripSurvey;
 use super::slot::{SlotState, Target};
 use super::table::SlotTable;
 use crate::SlotId;
@@ -100,7 +101,7 @@ impl Shared {
 
     pub fn run_starter(&self) {
         let (mut update_time, mut adoption_time) = (Instant::now(), Instant::now() + ADOPTION_INTERVAL);
-        let mut order = StartOrder::default();
+        let (mut order, mut survey) = (StartOrder::default(), RoundTripSurvey::default());
         while !self.is_stopping.load(Ordering::Relaxed) {
             self.table.lock().starter_progress_time = Some(Instant::now());
             if Instant::now() >= adoption_time {
@@ -112,6 +113,7 @@ impl Shared {
                 self.check_builds();
                 let mut table = self.table.lock();
                 table.update_enclaves();
+                survey.survey_due_enclaves(&table);
                 table.iter_enclaves().for_each(|enclave| enclave.renew_evidence(&self.launcher.platform_key));
                 update_time = Instant::now() + UPDATE_INTERVAL;
             }

@@ -231,8 +231,8 @@ impl Service {
     }
 
     /// Asks the members of `slots` for their role. [`Service::get_peer_view`] has their answers.
-    pub fn survey_peers(&mut self, slots: SlotSet) {
-        self.outbox.extend(self.survey.create_probes(slots, self.member.record()));
+    pub fn survey_peers(&mut self, now: Timestamp, slots: SlotSet) {
+        self.outbox.extend(self.survey.create_probes(now, slots, self.member.record()));
     }
 
     pub fn get_peer_view(&self, now: Timestamp, sessions: &impl Sessions) -> PeerView {

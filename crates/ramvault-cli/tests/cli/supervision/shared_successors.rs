@@ -228,3 +228,15 @@ fn a_hung_enclave_with_one_replaced_member_survives_and_takes_it_back() {
     assert!(!is_running(new_pid));
     fixture.verify_counters();
 }
+
+#[test]
+fn a_new_signer_finds_the_members_at_the_spare_address() {
+    let fixture = Fixture::start(60);
+    let pids = fixture.upgrade_midway();
+    let Fixture { load, cluster, hosts: _hosts } = fixture;
+    load.verify_with(|| cluster.attach());
+    let _volume = cluster.attach();
+    let status = cluster
+        .wait_for_status(|status| status.iter_members().all(|member| member.report.is_signer_connected));
+    assert_eq!(find_split_pids(&status), Some(pids));
+}

@@ -176,3 +176,26 @@ fn requests_beyond_the_sockets_buffer_arrive_whole_and_in_order() {
     }
     assert!(!fixture.was_killed());
 }
+
+#[test]
+fn an_adopted_enclave_gets_evidence_once_its_build_is_known_and_again_when_that_is_due() {
+    let (fixture, _) = Fixture::create_hung(EnclaveKind::Shared, 0);
+    let (enclave, platform_key) = (&fixture.enclave, PlatformKey::generate());
+    let count_requests_after_renewal = || {
+        enclave.renew_evidence(&platform_key);
+        enclave.state.lock().connection.count_pending_requests()
+    };
+    enclave.state.lock().enclave_key = Some(NodeKey([7; 32]));
+    let other_certificate = ReleaseKey::generate().sign_release(Measurement([1; 32]), 1);
+    enclave.find_certificate(std::slice::from_ref(&other_certificate));
+    assert_eq!(count_requests_after_renewal(), 0);
+    enclave.find_certificate(&[other_certificate, fixture.certificate.clone()]);
+    assert_eq!([(); 2].map(|()| count_requests_after_renewal()), [1, 1]);
+    enclave.state.lock().renewal_time = Some(Instant::now());
+    assert_eq!(count_requests_after_renewal(), 2);
+    for line in BufReader::new(&fixture.socket).lines().take(2) {
+        let request = serde_json::from_str(&line.unwrap()).unwrap();
+        assert!(matches!(request, Request::Attest(evidence) if evidence.certificate == fixture.certificate));
+    }
+    assert!(!fixture.was_killed());
+}
