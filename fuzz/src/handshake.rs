@@ -66,9 +66,9 @@ pub fn check_handshake(input: &Input<'_>) {
     }
     let mut dialed = initiator.accept_welcome(dialer, &mut policy, &welcome).unwrap();
     let mut output = SecretBytes::default();
-    dialed.sealer.seal_frame(&mut output, |output| output.extend_from_slice(b"payload"));
+    dialed.session.sealer.seal_frame(&mut output, |output| output.extend_from_slice(b"payload"));
     let frame = &mut output[LENGTH_BYTES..];
     let mut modified = input.modify_frame(frame);
-    assert!(modified == frame || accepted.opener.open_frame(&mut modified).is_err());
-    assert_eq!(accepted.opener.open_frame(frame).unwrap(), b"payload");
+    assert!(modified == frame || accepted.session.opener.open_frame(&mut modified).is_err());
+    assert_eq!(accepted.session.opener.open_frame(frame).unwrap(), b"payload");
 }

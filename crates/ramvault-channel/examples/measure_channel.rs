@@ -46,10 +46,12 @@ fn main() {
         for _ in 0..FRAME_COUNT {
             buffer.clear();
             add_elapsed(&mut seal_time, || {
-                dialed.sealer.seal_frame(&mut buffer, |output| output.extend_from_slice(&payload))
+                dialed.session.sealer.seal_frame(&mut buffer, |output| output.extend_from_slice(&payload))
             });
-            add_elapsed(&mut open_time, || accepted.opener.open_frame(&mut buffer[LENGTH_BYTES..]).map(drop))
-                .unwrap();
+            add_elapsed(&mut open_time, || {
+                accepted.session.opener.open_frame(&mut buffer[LENGTH_BYTES..]).map(drop)
+            })
+            .unwrap();
         }
         println!(
             "{payload_bytes} bytes: seal {:?}, open {:?}",

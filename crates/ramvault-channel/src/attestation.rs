@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::io::{self, BufRead, BufReader, Read};
+use std::time::SystemTime;
 
 use aws_lc_rs::digest;
 use ramvault_protocol::{Identity, NodeKey, Release};
@@ -10,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::Refusal;
 use crate::keys::{PlatformKey, ReleaseKey, Signature, Statement};
 
+/// The largest quote that a handshake carries. With their collateral, hardware quotes reach 21 KB.
+pub const MAX_QUOTE_BYTES: usize = 48 << 10;
 /// A rolling upgrade has two releases in use.
 const MAX_CACHED_CERTIFICATES: usize = 8;
 
@@ -51,11 +54,24 @@ impl fmt::Debug for Measurement {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quote(pub Vec<u8>);
 
+/// Seconds since 1970.
+pub type UnixSeconds = u64;
+
+/// Returns the machine's time, which its host can set.
+pub fn get_unix_seconds() -> UnixSeconds {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
 /// An attestation platform, as a verifier sees it.
 pub trait Platform: Send + Sync {
-    /// Returns the measurement of the enclave that generated `boot_key`, or `None` unless `quote` is
-    /// authentic and covers that key.
-    fn verify_quote(&self, quote: &Quote, boot_key: NodeKey) -> Option<Measurement>;
+    /// Returns the measurement of the enclave that generated `boot_key` and the quote's expiry, if `quote` is
+    /// authentic, covers that key and is valid at `time`.
+    fn verify_quote(
+        &self,
+        quote: &Quote,
+        boot_key: NodeKey,
+        time: UnixSeconds,
+    ) -> Result<(Measurement, UnixSeconds), Refusal>;
 }
 
 /// Accepts quotes signed by a [`PlatformKey`]. It protects nothing from whoever holds that key or can
@@ -66,19 +82,49 @@ pub struct SimulatedPlatform {
 }
 
 impl Platform for SimulatedPlatform {
-    fn verify_quote(&self, quote: &Quote, boot_key: NodeKey) -> Option<Measurement> {
-        let (measurement, signature) = quote.0.split_first_chunk::<32>()?;
-        Signature(signature.try_into().ok()?)
-            .is_valid(&self.platform_key, Statement::Quote, &[measurement, &boot_key.0])
-            .then_some(Measurement(*measurement))
+    /// A quote is a measurement, a signature, and optionally an expiry and collateral, which the signature covers.
+    fn verify_quote(
+        &self,
+        quote: &Quote,
+        boot_key: NodeKey,
+        time: UnixSeconds,
+    ) -> Result<(Measurement, UnixSeconds), Refusal> {
+        let (measurement, rest) = quote.0.split_first_chunk::<32>().ok_or(Refusal::InvalidQuote)?;
+        let (signature, extension) = rest.split_first_chunk().ok_or(Refusal::InvalidQuote)?;
+        let fields = [measurement, &boot_key.0, extension];
+        if !Signature(*signature).is_valid(&self.platform_key, Statement::Quote, &fields) {
+            return Err(Refusal::InvalidQuote);
+        }
+        let expiry =
+            extension.first_chunk().map_or(UnixSeconds::MAX, |bytes| UnixSeconds::from_le_bytes(*bytes));
+        if time >= expiry {
+            return Err(Refusal::ExpiredQuote { expiry });
+        }
+        Ok((Measurement(*measurement), expiry))
     }
 }
 
 impl PlatformKey {
-    /// Attests that a process with `measurement` generated `boot_key`.
+    /// Attests, without an expiry, that a process with `measurement` generated `boot_key`.
     pub fn sign_quote(&self, measurement: Measurement, boot_key: NodeKey) -> Quote {
-        let signature = self.sign_statement(Statement::Quote, &[&measurement.0, &boot_key.0]);
-        Quote([&measurement.0[..], &signature.0].concat())
+        self.sign_extended_quote(measurement, boot_key, &[])
+    }
+
+    /// Like [`Self::sign_quote`], for a quote as hardware has it. `collateral` stands in for its certificates.
+    /// Peers of protocol version 5 refuse it.
+    pub fn sign_expiring_quote(
+        &self,
+        measurement: Measurement,
+        boot_key: NodeKey,
+        expiry: UnixSeconds,
+        collateral: &[u8],
+    ) -> Quote {
+        self.sign_extended_quote(measurement, boot_key, &[&expiry.to_le_bytes(), collateral].concat())
+    }
+
+    fn sign_extended_quote(&self, measurement: Measurement, boot_key: NodeKey, extension: &[u8]) -> Quote {
+        let signature = self.sign_statement(Statement::Quote, &[&measurement.0, &boot_key.0, extension]);
+        Quote([&measurement.0[..], &signature.0, extension].concat())
     }
 }
 
@@ -133,6 +179,14 @@ pub struct Evidence {
     pub certificate: ReleaseCertificate,
 }
 
+/// What [`Evidence`] has proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Attestation {
+    pub release: Release,
+    /// From this time the evidence starts no session.
+    pub expiry: UnixSeconds,
+}
+
 /// Checks [`Evidence`] against a platform, a release key and a minimum release.
 pub struct EvidenceVerifier {
     platform: Box<dyn Platform>,
@@ -162,10 +216,23 @@ impl EvidenceVerifier {
         self.min_release = self.min_release.max(min_release);
     }
 
-    /// Returns the identity that `evidence` proves for `boot_key`.
+    /// Returns the identity that `evidence` proves for `boot_key` at present.
     pub fn verify_evidence(&mut self, boot_key: NodeKey, evidence: &Evidence) -> Result<Identity, Refusal> {
-        let measurement =
-            self.platform.verify_quote(&evidence.quote, boot_key).ok_or(Refusal::InvalidQuote)?;
+        let Attestation { release, .. } = self.verify_evidence_at(boot_key, evidence, get_unix_seconds())?;
+        Ok(Identity { key: boot_key, release })
+    }
+
+    /// Returns what `evidence` proves for `boot_key` at `time`.
+    pub fn verify_evidence_at(
+        &mut self,
+        boot_key: NodeKey,
+        evidence: &Evidence,
+        time: UnixSeconds,
+    ) -> Result<Attestation, Refusal> {
+        if evidence.quote.0.len() > MAX_QUOTE_BYTES {
+            return Err(Refusal::InvalidQuote);
+        }
+        let (measurement, expiry) = self.platform.verify_quote(&evidence.quote, boot_key, time)?;
         let certificate = &evidence.certificate;
         if certificate.measurement != measurement || !self.verify_certificate(certificate) {
             return Err(Refusal::UnsignedBinary { measurement });
@@ -176,7 +243,7 @@ impl EvidenceVerifier {
                 min_release: self.min_release,
             });
         }
-        Ok(Identity { key: boot_key, release: certificate.release })
+        Ok(Attestation { release: certificate.release, expiry })
     }
 
     fn verify_certificate(&mut self, certificate: &ReleaseCertificate) -> bool {

@@ -7,20 +7,20 @@ use ramvault_codec::compute_digest;
 use ramvault_protocol::{ArrayId, MAX_MESSAGE_BYTES, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
+use crate::{MAX_QUOTE_BYTES, Refusal};
 
 /// The size of the length prefix.
 pub const LENGTH_BYTES: usize = 4;
 /// The largest frame body: a message, and room for the session's and the transport's headers.
 pub const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + 64;
-/// The largest frame body before a session exists. Hardware quotes have about 5 KB.
-pub const MAX_HANDSHAKE_FRAME_BYTES: usize = 16 * 1024;
+/// The largest frame body before a session exists: a quote, and room for the rest of a `Hello`.
+pub const MAX_HANDSHAKE_FRAME_BYTES: usize = MAX_QUOTE_BYTES + 1024;
 
 /// The size of a [`Preamble`], with the frame's kind.
 pub const PREAMBLE_BYTES: usize = 42;
 const MAGIC: [u8; 4] = *b"RMVT";
 const CLIENT_SLOT: u8 = 0xff;
-const CHECKSUM_BYTES: usize = 8;
+pub(crate) const CHECKSUM_BYTES: usize = 8;
 
 /// The first byte of a frame body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +77,7 @@ pub struct Preamble {
     pub versions: VersionRange,
     /// `None` for a client.
     pub dialer_slot: Option<Slot>,
+    /// The array for which the connection was dialed. A shared session carries others too.
     pub array_id: ArrayId,
 }
 

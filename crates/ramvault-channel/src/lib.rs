@@ -1,7 +1,7 @@
 //! Attestation and encrypted sessions, without I/O. `docs/transport.md` specifies the formats.
 //!
-//! A [`LocalNode`] and an [`ArrayPolicy`] go into a handshake ([`Initiator`], [`accept_hello`]), which
-//! yields a [`Session`] or a [`Refusal`]. The caller moves the frames.
+//! A handshake between two [`LocalNode`]s ([`Initiator`], [`Responder`]) yields a [`Session`] with the peer's
+//! [`Proof`], which each array checks against its [`ArrayPolicy`]. The caller moves the frames.
 
 #![forbid(unsafe_code)]
 
@@ -16,20 +16,22 @@ mod replay_window;
 mod session;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
+mod version_5;
 
 pub use attestation::{
-    Evidence, EvidenceVerifier, Measurement, MinReleaseOrder, Platform, Quote, ReleaseCertificate,
-    SimulatedPlatform,
+    Attestation, Evidence, EvidenceVerifier, MAX_QUOTE_BYTES, Measurement, MinReleaseOrder, Platform, Quote,
+    ReleaseCertificate, SimulatedPlatform, UnixSeconds, get_unix_seconds,
 };
 pub use frame::{
     FrameKind, LENGTH_BYTES, MAX_FRAME_BYTES, MAX_HANDSHAKE_FRAME_BYTES, PREAMBLE_BYTES, Preamble,
     VersionRange, decode_refusal, encode_refusal,
 };
-pub use handshake::{HandshakeError, Initiator, accept_hello};
+pub use handshake::{HandshakeError, Initiator, Responder, Session};
 pub use keys::{
     BootKey, ControlKey, ControlStatement, CredentialKey, PlatformKey, ReleaseKey, Signature,
     generate_random_bytes,
 };
-pub use policy::{ArrayPolicy, LocalNode};
+pub use policy::{ArrayPolicy, LocalNode, Proof, TrustRoot};
 pub use refusal::Refusal;
-pub use session::{OpenError, Opener, Sealer, Session};
+pub use session::{OpenError, Opener, Sealer};
+pub use version_5::{VerifiedSession, accept_hello, verify_hello};

@@ -3,7 +3,7 @@
 use ramvault_protocol::{ArrayId, Release};
 use serde::{Deserialize, Serialize};
 
-use crate::{Measurement, VersionRange};
+use crate::{Measurement, UnixSeconds, VersionRange};
 
 /// Why a node refused a session. Each text reads correctly on both sides of the connection.
 ///
@@ -29,4 +29,10 @@ pub enum Refusal {
     MalformedFrame,
     #[error("unsupported protocol version: the dialer offers {offered}, the listener supports {supported}")]
     UnsupportedVersion { offered: VersionRange, supported: VersionRange },
+    #[error(
+        "attestation failed: the enclave's quote expired at Unix time {expiry}; check both machines' clocks"
+    )]
+    ExpiredQuote { expiry: UnixSeconds },
+    #[error("the enclave at this address has no member of this array")]
+    NoMember,
 }

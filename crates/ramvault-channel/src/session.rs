@@ -3,7 +3,6 @@
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use ramvault_codec::SecretBytes;
-use ramvault_protocol::{Peer, Slot};
 
 use crate::replay_window::ReplayWindow;
 use crate::{FrameKind, LENGTH_BYTES};
@@ -13,19 +12,6 @@ const HEADER_BYTES: usize = 9;
 const TAG_BYTES: usize = 16;
 /// 2^48 bytes are 2^44 AES blocks, which bounds the distinguishing advantage by 2^-40.
 const MAX_BYTES_PER_KEY: u64 = 1 << 48;
-
-/// The result of a handshake.
-pub struct Session {
-    pub peer: Peer,
-    /// The slot that the peer was assigned, or `None` for a client. It does not imply membership.
-    pub slot: Option<Slot>,
-    /// The negotiated protocol version.
-    pub version: u16,
-    /// What the peer passed to its side of the handshake.
-    pub application_data: Vec<u8>,
-    pub sealer: Sealer,
-    pub opener: Opener,
-}
 
 /// The sending direction of a session.
 pub struct Sealer {

@@ -70,6 +70,6 @@ impl LocalNode {
         let crate::policy::Proof::Member { slot, evidence } = self.proof else {
             panic!("the node is a client")
         };
-        (self.boot_key, slot, evidence)
+        (std::sync::Arc::into_inner(self.boot_key).expect("the node has no clone"), slot, evidence)
     }
 }

@@ -7,9 +7,12 @@ use ramvault_protocol::{NodeKey, Slot, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
+use crate::record::ChannelId;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(4);
-/// A refused connection counts as this many attempts, which makes the backoff 512 ms.
+/// How long a dial may take once another dial of its slot is waiting.
+const SUPERSEDED_DIAL_TIMEOUT: Duration = Duration::from_millis(200);
+/// A dial that finds no member counts as this many attempts, which makes the backoff 512 ms.
 const REFUSED_ATTEMPT_COUNT: u32 = 7;
 /// A slot has up to 7 addresses, each with an enclave and its successor.
 const MAX_HINTS: usize = 16;
@@ -47,8 +50,9 @@ pub(crate) struct SlotDialer {
     pub(crate) expected_key: Option<NodeKey>,
     /// From this time, a message to a key without a session causes a dial although another key advertises its address.
     pub(crate) listener_check_time: Option<Timestamp>,
-    /// The index of the connection that is in its handshake.
-    pub(crate) pending_connection: Option<usize>,
+    pub(crate) pending_dial: Option<(ChannelId, Address)>,
+    /// Whether `request_dial` was called since the last attempt began.
+    is_superseded: bool,
     /// Whether a message found no session since the last dial.
     pub(crate) has_traffic: bool,
     pub(crate) last_refusal: Option<Refusal>,
@@ -71,7 +75,16 @@ impl SlotDialer {
             0 => Duration::ZERO,
             count => (MIN_BACKOFF * (1 << count.min(16))).min(limit),
         };
-        (is_needed && self.pending_connection.is_none()).then_some(self.last_attempt + backoff)
+        let delay = match self.pending_dial {
+            None => Some(backoff),
+            Some(_) => self.is_superseded.then_some(SUPERSEDED_DIAL_TIMEOUT),
+        };
+        delay.filter(|_| is_needed).map(|delay| self.last_attempt + delay)
+    }
+
+    pub(crate) fn request_dial(&mut self, address: Address) {
+        (self.requested_address, self.is_superseded) = (Some(address), true);
+        self.reset_backoff();
     }
 
     /// Records an attempt and returns its address. Successive attempts rotate through the candidates.
@@ -89,13 +102,13 @@ impl SlotDialer {
         let index = self.attempt_count as usize % candidates.len().max(1);
         self.attempt_count = self.attempt_count.wrapping_add(1);
         self.last_attempt = now;
-        self.has_traffic = false;
+        (self.has_traffic, self.is_superseded) = (false, false);
         self.requested_address.take().or(candidates.into_iter().nth(index))
     }
 
-    /// Nothing listens at the address, so early retries would only cost a key pair each, on every link to a dead
-    /// machine (`journal/latency-during-faults.md`). An enclave that starts there dials its peers.
-    pub(crate) fn record_refused_connection(&mut self) {
+    /// No member is at the address, so early retries would only cost a key pair each, on every link to a dead
+    /// machine (`journal/latency-during-faults.md`). A member that starts there dials its peers.
+    pub(crate) fn record_absent_member(&mut self) {
         self.attempt_count = self.attempt_count.max(REFUSED_ATTEMPT_COUNT);
     }
 

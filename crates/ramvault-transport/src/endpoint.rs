@@ -1,39 +1,33 @@
-//! All connections of one node to one array.
+//! One node's channels in one array: which to open, and which one a message takes.
 
-mod io;
-mod offload;
 mod reachability;
 mod routing;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::ops::Deref;
+use std::time::Duration;
 
-use mio::event::Event;
-use mio::{Registry, Token};
-use ramvault_channel::{ArrayPolicy, LocalNode, Refusal};
-use ramvault_protocol::{Genesis, Message, NodeKey, Peer, Release, Slot, Timestamp, Transmit};
+use ramvault_channel::Refusal;
+use ramvault_protocol::{Message, NodeKey, Peer, Release, Slot, Timestamp, Transmit};
 
-use self::io::Link;
-pub use self::offload::SendJob;
+use self::reachability::DialTest;
 use self::routing::Route;
-use crate::connection::Context;
 use crate::dialer::{BackoffLimits, SlotDialer};
+use crate::links::{Admission, ChannelEvent, Links, SHARED_SESSION_VERSION};
 use crate::{Address, SlotStatus, TransportCounters, TransportStatus};
 
-/// A token is the endpoint's index, followed by this many bits for the connection's.
-const CONNECTION_TOKEN_BITS: u32 = 16;
-const CONNECTION_INDEX_MASK: usize = (1 << CONNECTION_TOKEN_BITS) - 1;
-/// The most that one read takes, which bounds how long one connection delays the others.
-const SCRATCH_BYTES: usize = 128 * 1024;
+/// A frame that has not grown for this long no longer shows that its sender is active.
+const PARTIAL_FRAME_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(crate) struct ArraySetup<'a> {
-    pub(crate) node: Arc<LocalNode>,
-    pub(crate) genesis: &'a Genesis,
-    pub(crate) addresses: Vec<Option<Address>>,
-    /// `None` for a client.
-    pub(crate) advertised_address: Option<Address>,
-    pub(crate) registry: Arc<Registry>,
-    pub(crate) endpoint_index: usize,
+/// Names an endpoint of a [`Transport`](crate::Transport).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct EndpointId(pub(crate) usize);
+
+impl EndpointId {
+    /// Returns the lowest number that was free when the endpoint was added.
+    pub fn index(self) -> usize {
+        self.0
+    }
 }
 
 /// An output of [`Transport::poll_event`](crate::Transport::poll_event).
@@ -41,255 +35,277 @@ pub(crate) struct ArraySetup<'a> {
 pub enum EndpointEvent {
     /// An authenticated message.
     Message { from: Peer, message: Message },
-    /// The slot has a new session. Messages sent on an earlier one may be lost.
+    /// The slot has a new channel. Messages sent on an earlier one may be lost.
     Connected(Slot),
-    /// The slot's last session has closed.
+    /// The slot's last channel has closed.
     Disconnected(Slot),
     /// A dial was refused, for another cause than the previous one. The host can forge this.
     Refused { slot: Slot, refusal: Refusal },
 }
 
-/// Dials every other slot of an array, accepts connections if it is a member, and carries messages
-/// without any delivery guarantee.
-pub struct Endpoint {
-    context: Context,
-    registry: Arc<Registry>,
-    endpoint_index: usize,
+/// What the endpoints of a transport share.
+pub struct SharedState {
+    pub(crate) links: Links,
+    pub(crate) events: VecDeque<(EndpointId, EndpointEvent)>,
+    /// No endpoint's timer expires before this.
+    pub(crate) deadline: Timestamp,
+}
+
+pub struct EndpointState {
+    id: EndpointId,
+    /// `None` in a client.
+    own_slot: Option<Slot>,
     /// See `set_incumbent_address`.
     incumbent_address: Option<Address>,
-    links: Vec<Option<Link>>,
-    /// The established sessions, oldest first.
+    /// The open channels, oldest first.
     routes: Vec<Route>,
     /// The clients whose last session ended in silence, oldest first.
     timed_out_clients: VecDeque<NodeKey>,
     dialers: Vec<SlotDialer>,
+    dial_tests: Vec<DialTest>,
     backoff_limits: BackoffLimits,
-    /// Readable links between a client and a member.
-    foreground_reads: VecDeque<usize>,
-    /// Readable links between members, and accepted links in their handshake.
-    background_reads: VecDeque<usize>,
-    /// The links that remain to be read in this iteration, once it has begun.
-    iteration_reads: Option<usize>,
-    is_background_iteration: bool,
-    pending_writes: Vec<usize>,
-    scratch: Box<[u8]>,
-    /// No timer expires before this. It may be early, so that traffic does not have to update it.
-    deadline: Timestamp,
-    last_inbound_refusal: Option<Refusal>,
+    /// No timer expires before this. It may be early.
+    pub(crate) deadline: Timestamp,
 }
 
-impl Endpoint {
-    /// Creates an endpoint, which starts to dial in its first `handle_timeout`.
-    pub(crate) fn new(setup: ArraySetup<'_>) -> Self {
-        let mut dialers: Vec<_> =
-            (0..setup.genesis.geometry.slot_count()).map(|_| SlotDialer::default()).collect();
-        for (dialer, address) in dialers.iter_mut().zip(setup.addresses) {
+impl EndpointState {
+    pub(crate) fn new(
+        id: EndpointId,
+        own_slot: Option<Slot>,
+        slot_count: usize,
+        addresses: Vec<Option<Address>>,
+    ) -> Self {
+        let mut dialers: Vec<_> = (0..slot_count).map(|_| SlotDialer::default()).collect();
+        for (dialer, address) in dialers.iter_mut().zip(addresses) {
             dialer.configured_address = address;
         }
-        let advertised_address = setup.advertised_address;
         Self {
-            backoff_limits: if advertised_address.is_some() {
-                BackoffLimits::MEMBER
-            } else {
-                BackoffLimits::CLIENT
-            },
-            context: Context {
-                node: setup.node,
-                policy: ArrayPolicy::new(setup.genesis),
-                advertised_address: advertised_address.map(String::from).unwrap_or_default(),
-                counters: TransportCounters::default(),
-                events: VecDeque::new(),
-                peer_delay: Default::default(),
-            },
-            registry: setup.registry,
-            endpoint_index: setup.endpoint_index,
+            id,
+            own_slot,
             incumbent_address: None,
-            links: Vec::new(),
             routes: Vec::new(),
             timed_out_clients: VecDeque::new(),
             dialers,
-            foreground_reads: VecDeque::new(),
-            background_reads: VecDeque::new(),
-            iteration_reads: None,
-            is_background_iteration: false,
-            pending_writes: Vec::new(),
-            scratch: vec![0; SCRATCH_BYTES].into(),
+            dial_tests: Vec::new(),
+            backoff_limits: if own_slot.is_some() { BackoffLimits::MEMBER } else { BackoffLimits::CLIENT },
             deadline: Timestamp::ZERO,
-            last_inbound_refusal: None,
         }
     }
 
-    /// Sets the address at which others reach this member. Established sessions keep the previous one.
-    pub fn set_advertised_address(&mut self, address: Address) {
-        self.context.advertised_address = address.into();
+    /// Returns the newest channel to `key`.
+    fn find_route(&self, key: NodeKey) -> Option<&Route> {
+        self.routes.iter().rfind(|route| route.key == key)
     }
 
-    /// Sets where to dial the other enclave of this member's own slot, if not at the address that it advertises.
-    pub fn set_incumbent_address(&mut self, address: Option<Address>) {
-        self.incumbent_address = address;
+    /// Newest first.
+    fn iter_slot_routes(&self, slot: Slot) -> impl Iterator<Item = &Route> {
+        self.routes.iter().rev().filter(move |route| route.remote.slot == Some(slot))
     }
 
-    /// Returns the `endpoint_index` of the endpoint that registered `token`. Tokens near `usize::MAX`
-    /// are free for the caller's own sources.
-    pub(crate) fn get_endpoint_index(token: Token) -> usize {
-        token.0 >> CONNECTION_TOKEN_BITS
+    fn has_channel_at(&self, slot: Slot, address: &Address) -> bool {
+        self.iter_slot_routes(slot).any(|route| route.address.as_ref() == Some(address))
+    }
+}
+
+/// Dials every other slot of an array, accepts channels if it is a member, and carries messages without any
+/// delivery guarantee. It borrows its [`Transport`](crate::Transport).
+pub struct Endpoint<State, Shared> {
+    pub(crate) state: State,
+    pub(crate) shared: Shared,
+}
+
+/// The queries of one endpoint.
+pub type EndpointRef<'a> = Endpoint<&'a EndpointState, &'a SharedState>;
+/// The queries and commands of one endpoint.
+pub type EndpointMut<'a> = Endpoint<&'a mut EndpointState, &'a mut SharedState>;
+
+impl<State: Deref<Target = EndpointState>, Shared: Deref<Target = SharedState>> Endpoint<State, Shared> {
+    fn get_admission(&self) -> &Admission {
+        self.shared.links.get_admission(self.state.id)
     }
 
-    fn get_token(&self, link_index: usize) -> Token {
-        Token(self.endpoint_index << CONNECTION_TOKEN_BITS | link_index)
+    /// Returns whether `key` has an open channel.
+    pub fn has_session(&self, key: NodeKey) -> bool {
+        self.state.find_route(key).is_some()
     }
 
-    /// Records a readiness event of one of this endpoint's sockets. It does no I/O.
-    pub(crate) fn handle_event(&mut self, event: &Event) {
-        self.record_readiness(event.token().0 & CONNECTION_INDEX_MASK, event);
+    /// Returns whether the client `key` stopped answering without closing its session, and has opened none since.
+    pub fn has_timed_out(&self, key: NodeKey) -> bool {
+        self.state.timed_out_clients.contains(&key)
     }
 
-    /// Returns the next event of this iteration, reading from sockets as needed.
-    pub(crate) fn poll_event(&mut self, now: Timestamp) -> Option<EndpointEvent> {
-        loop {
-            if let Some(event) = self.context.events.pop_front() {
-                return Some(event);
-            }
-            let index = self.pop_readable_link()?;
-            self.read_link(now, index);
-        }
+    /// Returns the slot that `key` was assigned, if it is a member with an open channel.
+    pub fn find_assigned_slot(&self, key: NodeKey) -> Option<Slot> {
+        self.state.find_route(key)?.remote.slot
     }
 
-    /// Returns when the next iteration is due.
-    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        let is_idle = self.context.events.is_empty()
-            && self.foreground_reads.is_empty()
-            && self.background_reads.is_empty()
-            && self.pending_writes.is_empty();
-        if is_idle {
-            Some(self.deadline).filter(|deadline| *deadline != Timestamp::MAX)
-        } else {
-            Some(Timestamp::ZERO)
-        }
+    /// Returns whether a member that was assigned `slot` has an open channel.
+    pub fn is_connected(&self, slot: Slot) -> bool {
+        self.state.iter_slot_routes(slot).next().is_some()
     }
 
-    /// Accepts, dials, retransmits handshakes and probes silent links. It returns at once if nothing is due.
-    pub(crate) fn handle_timeout(&mut self, now: Timestamp) {
-        if now < self.deadline {
-            return;
-        }
-        self.handle_link_timeouts(now);
-        self.dial_due_slots(now);
-        self.request_missing_hints(now);
-        let link_deadlines = self.links.iter().flatten().map(|link| link.connection.get_deadline());
-        let dial_times = (0..self.dialers.len()).filter_map(|slot| self.get_dial_time(Slot(slot as u8)));
-        self.deadline = link_deadlines.chain(dial_times).min().unwrap_or(Timestamp::MAX);
+    /// Returns why the last dial of `slot` was refused, unless a channel followed. The host can forge this.
+    pub fn get_last_refusal(&self, slot: Slot) -> Option<&Refusal> {
+        self.state.dialers.get(slot.index())?.last_refusal.as_ref()
     }
 
-    /// Encrypts a message into its link's queue. Returns false if it was dropped, because the
-    /// destination has no session or its queue is full.
-    pub fn send(&mut self, now: Timestamp, transmit: &Transmit) -> bool {
-        let Some(index) = self.find_link(now, transmit.destination) else {
-            self.context.counters.unroutable_count += 1;
-            return false;
+    /// Returns when the session with `key` last received a part of a frame, for any array. The host can forge this.
+    pub fn get_partial_frame_time(&self, key: NodeKey) -> Option<Timestamp> {
+        self.shared.links.iter_partial_frames(self.state.find_route(key)?.channel).map(|(time, _)| time).max()
+    }
+
+    /// Returns the peers whose session has an incomplete frame that has grown recently. The host can forge this.
+    pub fn iter_sending_keys(&self, now: Timestamp) -> impl Iterator<Item = NodeKey> {
+        let is_sending = move |route: &&Route| {
+            let mut frames = self.shared.links.iter_partial_frames(route.channel);
+            frames.any(|(time, is_incomplete)| is_incomplete && now < time + PARTIAL_FRAME_TIMEOUT)
         };
-        let link = self.get_link(index);
-        if link.is_lent || !link.deferred_messages.is_empty() {
-            return self.defer_message(now, index, transmit.message.clone());
-        }
-        let result = link.connection.queue_message(now, &transmit.message);
-        self.context.counters.record_send(result);
-        self.schedule_write(index);
-        result.is_some()
+        self.state.routes.iter().filter(is_sending).map(|route| route.key)
     }
 
-    /// Writes queued frames, with one system call for each link that has any. A long queue takes several
-    /// iterations.
-    pub(crate) fn flush(&mut self, now: Timestamp) {
-        let mut indexes = std::mem::take(&mut self.pending_writes);
-        for index in indexes.drain(..) {
-            self.write_link(now, index);
-        }
-        indexes.append(&mut self.pending_writes);
-        self.pending_writes = indexes;
+    /// Returns the endpoint's totals. The transport's first endpoint also reports those of the sessions, so that a
+    /// sum over the endpoints counts them once.
+    pub fn get_counters(&self) -> TransportCounters {
+        let links = &self.shared.links;
+        let is_first = links.find_first_endpoint() == Some(self.state.id);
+        self.get_admission().counters + if is_first { links.counters } else { TransportCounters::default() }
     }
 
-    /// Replaces a slot's configured address, and dials it unless a session is at that address.
+    /// Returns the counters and the state of each slot's channel.
+    pub fn get_status(&self) -> TransportStatus {
+        let slots = (0..).map(Slot).zip(&self.state.dialers).map(|(slot, dialer)| {
+            let channel_address = self.state.iter_slot_routes(slot).find_map(|route| route.address.as_ref());
+            SlotStatus {
+                address: channel_address.or(dialer.configured_address.as_ref()).cloned(),
+                is_connected: self.is_connected(slot),
+                last_refusal: dialer.last_refusal.clone(),
+            }
+        });
+        let clients = self.state.routes.iter().filter(|route| route.remote.slot.is_none());
+        TransportStatus {
+            counters: self.get_counters(),
+            slots: slots.collect(),
+            connection_count: self.shared.links.count_links(),
+            client_count: clients.clone().count(),
+            version_5_client_count: clients
+                .filter(|route| route.remote.version < SHARED_SESSION_VERSION)
+                .count(),
+            last_inbound_refusal: self.get_admission().last_inbound_refusal.clone(),
+        }
+    }
+}
+
+impl EndpointMut<'_> {
+    fn get_admission_mut(&mut self) -> &mut Admission {
+        self.shared.links.get_admission_mut(self.state.id)
+    }
+
+    fn push_event(&mut self, event: EndpointEvent) {
+        self.shared.events.push_back((self.state.id, event));
+    }
+
+    fn schedule_timeout(&mut self, time: Timestamp) {
+        self.state.deadline = self.state.deadline.min(time);
+        self.shared.deadline = self.shared.deadline.min(time);
+    }
+
+    /// Encodes a message into its session's next frame. Returns false if it was dropped, because the destination has
+    /// no channel or its queue is full.
+    pub fn send(&mut self, now: Timestamp, transmit: &Transmit) -> bool {
+        let channel = self.find_channel(now, transmit.destination);
+        let result = channel.map(|channel| self.shared.links.send_message(now, channel, &transmit.message));
+        self.get_admission_mut().counters.record_send(result)
+    }
+
+    pub(crate) fn defer_send(&mut self, now: Timestamp, transmit: Transmit) {
+        let channel = self.find_channel(now, transmit.destination);
+        let result = channel.map(|channel| self.shared.links.defer_message(now, channel, transmit.message));
+        self.get_admission_mut().counters.record_send(result);
+    }
+
+    /// Sets where to dial the other member of this member's own slot, if not at the address that it advertises.
+    pub fn set_incumbent_address(&mut self, address: Option<Address>) {
+        self.state.incumbent_address = address;
+    }
+
+    /// Sets the address at which others reach this member, and tells its peers.
+    pub fn set_advertised_address(&mut self, address: Address) {
+        if let Some(member) = &mut self.get_admission_mut().member {
+            member.advertised_address = address;
+            self.send_hints_to(|_| true);
+        }
+    }
+
+    /// Replaces a slot's configured address, and dials it unless a channel is at that address.
     /// Returns false if the array has no such slot.
     pub fn set_address(&mut self, slot: Slot, address: Address) -> bool {
-        let Some(dialer) = self.dialers.get_mut(usize::from(slot.0)) else { return false };
+        let Some(dialer) = self.state.dialers.get_mut(slot.index()) else { return false };
         dialer.configured_address = Some(address.clone());
-        if !self.has_session_at(slot, &address) {
+        if !self.state.has_channel_at(slot, &address) {
             self.request_dial(slot, address);
         }
         true
     }
 
-    /// Refuses members below `min_release` from now on, and closes their sessions.
+    /// Refuses members below `min_release` from now on, closes their channels, and wipes what is queued for them.
     pub fn raise_min_release(&mut self, now: Timestamp, min_release: Release) {
-        if min_release <= self.context.policy.get_min_release() {
-            return;
+        if min_release > self.get_admission().policy.get_min_release() {
+            self.get_admission_mut().policy.raise_min_release(min_release);
+            self.close_refused_routes(now);
         }
-        self.context.policy.raise_min_release(min_release);
-        self.close_routes(
-            now,
-            |route| matches!(route.remote.peer, Peer::Member(identity) if identity.release < min_release),
-        );
     }
 
-    /// Refuses members that lack protocol `version` from now on, and closes their sessions. Clients are unaffected.
+    /// Like `raise_min_release`, for members that lack protocol `version`. Clients are unaffected.
     pub fn raise_min_member_version(&mut self, now: Timestamp, version: u16) {
-        if self.context.policy.raise_min_member_version(version) {
-            self.close_routes(now, |route| {
-                matches!(route.remote.peer, Peer::Member(_)) && route.remote.version < version
-            });
+        if self.get_admission_mut().policy.raise_min_member_version(version) {
+            self.close_refused_routes(now);
         }
     }
 
-    /// Returns whether `key` has an established session.
-    pub fn has_session(&self, key: NodeKey) -> bool {
-        self.routes.iter().any(|route| route.key == key)
+    fn close_refused_routes(&mut self, now: Timestamp) {
+        let policy = &self.get_admission().policy;
+        let routes = self
+            .state
+            .routes
+            .iter()
+            .filter(|route| !policy.admits_session(route.remote.peer, route.remote.version));
+        let channels = Vec::from_iter(routes.map(|route| route.channel));
+        self.close_routes(now, |route| channels.contains(&route.channel));
     }
 
-    /// Returns whether the client `key` stopped answering without closing its session, and has opened none since.
-    pub fn has_timed_out(&self, key: NodeKey) -> bool {
-        self.timed_out_clients.contains(&key)
-    }
-
-    /// Returns the slot that `key` was assigned, if it is an enclave with an established session.
-    pub fn find_assigned_slot(&self, key: NodeKey) -> Option<Slot> {
-        self.routes.iter().find(|route| route.key == key)?.remote.slot
-    }
-
-    /// Returns whether an enclave that was assigned `slot` has an established session.
-    pub fn is_connected(&self, slot: Slot) -> bool {
-        self.get_slot_routes(slot).next().is_some()
-    }
-
-    /// Returns why the last dial of `slot` was refused, unless a session followed. The host can forge this.
-    pub fn get_last_refusal(&self, slot: Slot) -> Option<&Refusal> {
-        self.dialers.get(usize::from(slot.0))?.last_refusal.as_ref()
-    }
-
-    /// Returns the totals since creation.
-    pub fn get_counters(&self) -> TransportCounters {
-        self.context.counters
-    }
-
-    /// Returns the counters and the state of each slot's link.
-    pub fn get_status(&self) -> TransportStatus {
-        let slots = (0..).map(Slot).zip(&self.dialers).map(|(slot, dialer)| {
-            let session_address = self.get_slot_routes(slot).find_map(|route| route.address.as_ref());
-            SlotStatus {
-                address: session_address.or(dialer.configured_address.as_ref()).cloned(),
-                is_connected: self.is_connected(slot),
-                last_refusal: dialer.last_refusal.clone(),
+    /// Returns a message, and queues the endpoint's other events.
+    pub(crate) fn handle_channel_event(
+        &mut self,
+        now: Timestamp,
+        event: ChannelEvent,
+    ) -> Option<EndpointEvent> {
+        match event {
+            ChannelEvent::Message { from, message } => {
+                self.get_admission_mut().counters.received_message_count += 1;
+                return Some(EndpointEvent::Message { from, message });
             }
-        });
-        TransportStatus {
-            counters: self.context.counters,
-            slots: slots.collect(),
-            connection_count: self.links.iter().flatten().count(),
-            client_count: self.routes.iter().filter(|route| route.remote.slot.is_none()).count(),
-            version_5_client_count: (self.routes.iter())
-                .filter(|route| route.remote.slot.is_none() && route.remote.version <= 5)
-                .count(),
-            last_inbound_refusal: self.last_inbound_refusal.clone(),
+            ChannelEvent::Opened { channel, remote, dial } => self.handle_opened(now, channel, remote, dial),
+            ChannelEvent::Tested { dial, key } => self.finish_dial_test(dial, Some(key)),
+            ChannelEvent::Closed { channel, cause } => {
+                self.finish_dial_test(channel, None);
+                self.handle_closed(now, channel, cause);
+            }
+            ChannelEvent::HintRequest(channel) => self.send_hints_to(|route| route.channel == channel),
+            ChannelEvent::Hints { from, hints } => {
+                hints.into_iter().for_each(|hint| self.handle_hint(from, hint))
+            }
+            ChannelEvent::DialRequest { requester, target } => self.start_dial_test(now, requester, target),
+            ChannelEvent::DialSuccess { client, key } => self.record_dial_success(now, client, key),
+        }
+        None
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Timestamp) {
+        self.state.deadline = Timestamp::MAX;
+        for slot in (0..self.state.dialers.len() as u8).map(Slot) {
+            self.dial_due_slot(now, slot);
+            self.request_missing_hints(now, slot);
+            self.schedule_dial(slot);
         }
     }
 }

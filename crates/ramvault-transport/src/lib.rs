@@ -4,23 +4,26 @@
 #![forbid(unsafe_code)]
 
 mod address;
-mod connection;
+mod backlog;
 mod dialer;
 mod endpoint;
+mod links;
+mod liveness;
 mod peer_delay;
 mod reader;
+mod record;
 mod sender;
 mod socket;
 mod status;
 mod transport;
+mod verifier;
 
 pub use address::{Address, AddressError};
-pub use connection::MAX_SESSION_SILENCE;
-pub use endpoint::{Endpoint, EndpointEvent, SendJob};
+pub use endpoint::{Endpoint, EndpointEvent, EndpointId, EndpointMut, EndpointRef};
+pub use links::SendJob;
+pub use liveness::MAX_SESSION_SILENCE;
 pub use ramvault_channel::{FrameKind, MAX_FRAME_BYTES, Preamble, Refusal};
 pub use reader::{FrameReader, ReadError, ReadOutcome};
 pub use socket::{Listener, connect_socket};
 pub use status::{SlotStatus, TransportCounters, TransportStatus};
-pub use transport::{
-    EndpointId, EndpointMut, EndpointRef, EndpointSetup, MemberEndpoint, Transport, get_lane,
-};
+pub use transport::{EndpointSetup, MAX_LANE_COUNT, MemberEndpoint, Transport, get_lane};

@@ -1,184 +1,269 @@
-//! The sending half of a connection. It is `Send` and shares only the socket with the receiving half.
+//! The sending half of a session. It is `Send` and shares only the socket with the receiving half.
 
 use std::cell::RefCell;
-use std::io::{self, IoSlice};
+use std::io;
 use std::sync::Arc;
 
 use ramvault_channel::{LENGTH_BYTES, MAX_FRAME_BYTES, Sealer};
 use ramvault_codec::SecretBytes;
-use ramvault_protocol::{Message, PROTOCOL_VERSION};
-use socket2::Socket;
+use ramvault_protocol::Message;
+use socket2::{Domain, Socket};
 
-use crate::connection::CONTENT_MESSAGE;
+use crate::TransportCounters;
+use crate::backlog::Backlog;
+use crate::links::SHARED_SESSION_VERSION;
+use crate::record::{ChannelId, HEADER_BYTES, Header, append_record, take_record};
 
-/// Messages are dropped while this much waits for the socket. It holds 16 messages of the largest size.
-const MAX_QUEUED_BYTES: usize = 4 << 20;
-/// An idle connection keeps at most this much buffer capacity.
+const MAX_PAYLOAD_BYTES: usize = LENGTH_BYTES + MAX_FRAME_BYTES - Sealer::OVERHEAD_BYTES;
+/// An idle session keeps at most this much buffer capacity.
 const RETAINED_BYTES: usize = 4096;
-/// The most that one call writes, which bounds how long a link with a backlog delays the others.
-pub(crate) const MAX_WRITE_BYTES: usize = 128 << 10;
-/// A frame this large goes to the socket at once. Smaller ones wait to share a system call.
-const MIN_DIRECT_FRAME_BYTES: usize = 16 << 10;
-
-#[derive(Default)]
-struct SealBuffers {
-    head: SecretBytes,
-    /// Holds only ciphertext, which the host sees anyway, so it is not wiped between frames.
-    frame: Vec<u8>,
-}
+/// Records wait to share a frame and a system call until there are this many bytes of them.
+const BATCH_BYTES: usize = 64 << 10;
+/// A reply with this many bytes of shards is encrypted from where they are, and so is written at once.
+const MIN_DIRECT_TAIL_BYTES: usize = 16 << 10;
+/// Users of Nitro Enclaves report corruption above this size.
+const MAX_VSOCK_WRITE_BYTES: usize = 32 << 10;
 
 thread_local! {
-    /// Where frames are sealed. Unlike a buffer for each link, they stay in the CPU's cache.
-    static SEAL_BUFFERS: RefCell<SealBuffers> = RefCell::default();
+    /// Where frames are sealed. Unlike a buffer for each session, it stays in the CPU's cache. It holds only
+    /// ciphertext, which the host sees anyway, so it is not wiped.
+    static FRAME_BUFFER: RefCell<Vec<u8>> = RefCell::default();
 }
 
-/// Frames are encrypted before they are queued, so both buffers hold only ciphertext.
+/// What a `SendHalf` has done since its counts were last taken.
+#[derive(Default)]
+struct WriteCounts {
+    call_count: u64,
+    byte_count: u64,
+}
+
 pub(crate) struct SendHalf {
-    carrier: Arc<Socket>,
-    sealer: Option<Sealer>,
-    /// The session's protocol version.
-    version: u16,
-    /// Frames that the socket has taken up to `written_bytes`. A second buffer avoids moving them.
-    draining: SecretBytes,
+    socket: Arc<Socket>,
+    max_write_bytes: usize,
+    /// With the session's protocol version. Without it, records wait in `backlog`.
+    sealer: Option<(Sealer, u16)>,
+    /// The records of the next frame.
+    batch: SecretBytes,
+    backlog: Backlog,
+    /// Frames of which the socket has taken only `written_bytes`.
+    unsent: Vec<u8>,
     written_bytes: usize,
-    filling: SecretBytes,
+    /// Whether the socket took less than the last write offered.
+    is_blocked: bool,
+    counts: WriteCounts,
 }
 
 impl SendHalf {
-    pub(crate) fn new(carrier: Arc<Socket>) -> Self {
+    pub(crate) fn new(socket: Arc<Socket>, domain: Domain) -> Self {
+        Self::with_limit(socket, if domain == Domain::VSOCK { MAX_VSOCK_WRITE_BYTES } else { usize::MAX })
+    }
+
+    fn with_limit(socket: Arc<Socket>, max_write_bytes: usize) -> Self {
         Self {
-            carrier,
+            socket,
+            max_write_bytes,
             sealer: None,
-            version: PROTOCOL_VERSION,
-            draining: SecretBytes::default(),
+            batch: SecretBytes::default(),
+            backlog: Backlog::default(),
+            unsent: Vec::new(),
             written_bytes: 0,
-            filling: SecretBytes::default(),
+            is_blocked: false,
+            counts: WriteCounts::default(),
         }
     }
 
-    /// Returns this half, and leaves one without a key, which drops every sealed frame.
-    pub(crate) fn replace_with_placeholder(&mut self) -> Self {
-        std::mem::replace(self, Self::new(Arc::clone(&self.carrier)))
+    /// Returns this half, and leaves one without a key, which only collects records.
+    pub(crate) fn lend(&mut self) -> Self {
+        std::mem::replace(self, Self::with_limit(Arc::clone(&self.socket), self.max_write_bytes))
+    }
+
+    /// Undoes `lend`, and queues the records that were collected meanwhile.
+    pub(crate) fn restore(&mut self, lent: Self) {
+        let mut backlog = std::mem::replace(self, lent).backlog;
+        while let Some(record) = backlog.pop_record() {
+            let (header, body) = take_record(&mut &record[..]).expect("a queued record is complete");
+            self.queue_record(header, |_| Some(body));
+        }
     }
 
     pub(crate) fn has_same_socket(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.carrier, &other.carrier)
+        Arc::ptr_eq(&self.socket, &other.socket)
     }
 
     pub(crate) fn set_sealer(&mut self, sealer: Sealer, version: u16) {
-        (self.sealer, self.version) = (Some(sealer), version);
-    }
-
-    pub(crate) fn get_queued_bytes(&self) -> usize {
-        self.draining.len() - self.written_bytes + self.filling.len()
+        self.sealer = Some((sealer, version));
     }
 
     /// Returns whether `write_queued` has anything to do.
     pub(crate) fn has_output(&self) -> bool {
-        self.get_queued_bytes() > 0
+        !self.unsent.is_empty()
+            || !self.batch.is_empty()
+            || (!self.backlog.is_empty() && self.sealer.is_some())
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        MAX_QUEUED_BYTES <= self.get_queued_bytes()
+    pub(crate) fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
+    pub(crate) fn add_counts(&mut self, counters: &mut TransportCounters) {
+        let counts = std::mem::take(&mut self.counts);
+        counters.write_call_count += counts.call_count;
+        counters.sent_bytes += counts.byte_count;
     }
 
     pub(crate) fn queue_cleartext(&mut self, frame: &[u8]) {
-        if !self.is_full() {
-            self.filling.extend_from_slice(&[&(frame.len() as u32).to_le_bytes(), frame].concat());
-        }
+        self.unsent.extend_from_slice(&(frame.len() as u32).to_le_bytes());
+        self.unsent.extend_from_slice(frame);
     }
 
-    /// Drops a message that the session's version cannot express. Returns what `queue_sealed` does.
-    pub(crate) fn queue_message(&mut self, message: &Message) -> Option<usize> {
-        let version = self.version;
-        self.queue_sealed(|output| {
-            output.extend_from_slice(&[CONTENT_MESSAGE]);
-            message.encode_head(version, output)
-        })
+    /// Like `queue_record`. It also drops a message that the session's version cannot express.
+    pub(crate) fn queue_message(&mut self, header: Header, message: &Message) -> bool {
+        let Some((_, version)) = self.sealer else { return false };
+        self.queue_record(header, |output| message.encode_head(version, output))
     }
 
-    /// `write_payload` appends the head of the payload and returns its tail. Returns the number of bytes that
-    /// the socket has taken already, or `None` if the frame was dropped.
-    pub(crate) fn queue_sealed<'a>(
+    /// `write_body` appends the head of the body and returns its tail. Returns false if the record was dropped.
+    pub(crate) fn queue_record<'a>(
         &mut self,
-        write_payload: impl FnOnce(&mut SecretBytes) -> Option<&'a [u8]>,
-    ) -> Option<usize> {
-        let (is_full, is_empty) = (self.is_full(), self.get_queued_bytes() == 0);
-        SEAL_BUFFERS.with_borrow_mut(|SealBuffers { head, frame }| {
-            let sealer = self.sealer.as_mut().filter(|_| !is_full)?;
-            let Some(tail) = write_payload(head) else {
-                head.clear();
-                return None;
-            };
-            let frame_bytes = Sealer::OVERHEAD_BYTES + head.len() + tail.len();
-            // The receiver would close the connection on an oversized frame.
-            if frame_bytes > LENGTH_BYTES + MAX_FRAME_BYTES {
-                head.clear();
-                return None;
-            }
-            frame.resize(frame.len().max(frame_bytes), 0);
-            let frame = &mut frame[..frame_bytes];
-            sealer.seal_parts(head, tail, frame);
-            head.clear();
-            let is_direct = is_empty && frame.len() >= MIN_DIRECT_FRAME_BYTES && !sealer.is_exhausted();
-            // After an error the frame is queued, so `write_queued` fails too.
-            let socket = Some(&self.carrier).filter(|_| is_direct);
-            let result = socket.map(|socket| socket.send_with_flags(frame, libc::MSG_NOSIGNAL));
-            let sent_bytes = result.and_then(Result::ok).unwrap_or(0);
-            self.filling.extend_from_slice(&frame[sent_bytes..]);
-            Some(sent_bytes)
-        })
+        header: Header,
+        write_body: impl FnOnce(&mut SecretBytes) -> Option<&'a [u8]>,
+    ) -> bool {
+        let start = self.batch.len();
+        let Some(tail) = append_record(&mut self.batch, header, write_body) else { return false };
+        let is_shared = self.sealer.as_ref().map(|(_, version)| *version >= SHARED_SESSION_VERSION);
+        if is_shared.is_none() || !self.unsent.is_empty() || !self.backlog.is_empty() {
+            let is_queued = self.backlog.push_record(header, [&self.batch[start..], tail]);
+            self.batch.truncate(start);
+            return is_queued;
+        }
+        let is_direct = is_shared == Some(true) && tail.len() >= MIN_DIRECT_TAIL_BYTES;
+        if !is_direct {
+            self.batch.extend_from_slice(tail);
+        }
+        if is_direct || self.batch.len() >= BATCH_BYTES {
+            // After an error the frames stay in `unsent`, so `write_queued` fails too.
+            let _ = self.write_batch(start, if is_direct { tail } else { &[] });
+        }
+        true
     }
 
-    /// Makes at most one system call, and returns the number of bytes that the socket took.
-    pub(crate) fn write_queued(&mut self) -> io::Result<usize> {
-        if self.sealer.as_ref().is_some_and(Sealer::is_exhausted) {
+    /// Wipes the queued messages of the channels that `is_open` rejects. A frame that is partly written stays.
+    pub(crate) fn retain_channels(&mut self, is_open: impl Fn(ChannelId) -> bool) {
+        let batch = std::mem::take(&mut self.batch);
+        let mut input = &batch[..];
+        while let Some((header, body)) = take_record(&mut input) {
+            if header.is_control() || is_open(header.sender) {
+                append_record(&mut self.batch, header, |_| Some(body));
+                self.batch.extend_from_slice(body);
+            }
+        }
+        self.backlog.retain_channels(is_open);
+    }
+
+    /// Makes at most one system call.
+    pub(crate) fn write_queued(&mut self) -> io::Result<()> {
+        if self.sealer.as_ref().is_some_and(|(sealer, _)| sealer.is_exhausted()) {
             return Err(io::Error::other("the session key reached its usage limit"));
         }
-        if self.get_queued_bytes() == 0 {
-            return Ok(0);
+        if !self.unsent.is_empty() {
+            let unsent = std::mem::take(&mut self.unsent);
+            let result = self.write_bytes(&unsent[self.written_bytes..]);
+            self.unsent = unsent;
+            self.written_bytes += result?;
+            if self.written_bytes == self.unsent.len() {
+                self.unsent.clear();
+                self.written_bytes = 0;
+            }
+            return Ok(());
         }
-        let socket = &self.carrier;
-        let draining = &self.draining[self.written_bytes..];
-        let draining = &draining[..draining.len().min(MAX_WRITE_BYTES)];
-        let filling = &self.filling[..self.filling.len().min(MAX_WRITE_BYTES - draining.len())];
-        let result = if draining.is_empty() {
-            socket.send_with_flags(filling, libc::MSG_NOSIGNAL)
-        } else {
-            socket.send_vectored_with_flags(
-                &[IoSlice::new(draining), IoSlice::new(filling)],
-                libc::MSG_NOSIGNAL,
-            )
-        };
-        let sent_bytes = match result {
-            Ok(sent_bytes) => sent_bytes,
+        let mut last_start = 0;
+        while self.sealer.is_some()
+            && self.batch.len() < BATCH_BYTES
+            && let Some(record) = self.backlog.pop_record()
+        {
+            last_start = self.batch.len();
+            self.batch.extend_from_slice(&record);
+        }
+        if self.batch.is_empty() { Ok(()) } else { self.write_batch(last_start, &[]) }
+    }
+
+    /// Seals `batch` and `tail`, which ends the record at `last_start`, and writes the frames.
+    fn write_batch(&mut self, last_start: usize, tail: &[u8]) -> io::Result<()> {
+        FRAME_BUFFER.with_borrow_mut(|buffer| {
+            let (sealer, version) = self.sealer.as_mut().expect("records wait in the backlog for a key");
+            let mut end = 0;
+            let mut seal_frame = |head: &[u8], tail: &[u8]| {
+                let start = end;
+                end += Sealer::OVERHEAD_BYTES + head.len() + tail.len();
+                buffer.resize(buffer.len().max(end), 0);
+                sealer.seal_parts(head, tail, &mut buffer[start..end]);
+            };
+            if *version < SHARED_SESSION_VERSION {
+                let mut input = &self.batch[..];
+                while let Some((header, body)) = take_record(&mut input) {
+                    seal_frame(&[header.kind], body);
+                }
+            } else if self.batch.len() + tail.len() <= MAX_PAYLOAD_BYTES {
+                seal_frame(&self.batch, tail);
+            } else {
+                seal_frame(&self.batch[..last_start], &[]);
+                seal_frame(&self.batch[last_start..], tail);
+            }
+            self.batch.clear();
+            let result = self.write_bytes(&buffer[..end]);
+            self.unsent.extend_from_slice(&buffer[*result.as_ref().unwrap_or(&0)..end]);
+            result.map(drop)
+        })
+    }
+
+    fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let bytes = &bytes[..bytes.len().min(self.max_write_bytes)];
+        let sent_bytes = match self.socket.send_with_flags(bytes, libc::MSG_NOSIGNAL) {
             // A vsock socket that is still connecting reports NotConnected.
             Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::NotConnected) => {
                 0
             }
-            Err(error) => return Err(error),
+            result => result?,
         };
-        self.written_bytes += sent_bytes;
-        if self.written_bytes >= self.draining.len() {
-            self.written_bytes -= self.draining.len();
-            self.draining.clear();
-            if self.written_bytes == self.filling.len() {
-                self.written_bytes = 0;
-                self.filling.clear();
-            } else {
-                std::mem::swap(&mut self.draining, &mut self.filling);
-            }
-        }
+        self.counts.call_count += 1;
+        self.counts.byte_count += sent_bytes as u64;
+        self.is_blocked = sent_bytes < bytes.len();
         Ok(sent_bytes)
     }
 
     pub(crate) fn has_unused_buffers(&self) -> bool {
-        self.get_queued_bytes() == 0 && self.draining.capacity() + self.filling.capacity() > RETAINED_BYTES
+        self.batch.capacity() + self.unsent.capacity() > RETAINED_BYTES && !self.has_output()
     }
 
     pub(crate) fn release_unused_buffers(&mut self) {
         if self.has_unused_buffers() {
-            (self.draining, self.filling) = Default::default();
+            (self.batch, self.unsent, self.backlog) = Default::default();
         }
+    }
+}
+
+const _: () = assert!(HEADER_BYTES + ramvault_protocol::MAX_MESSAGE_BYTES <= MAX_PAYLOAD_BYTES);
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use socket2::Type;
+
+    use super::*;
+
+    /// A datagram socket keeps the boundaries of the writes.
+    #[test]
+    fn writes_at_most_32_kib_at_a_time_to_a_vsock_socket() {
+        let (socket, mut peer) = Socket::pair(Domain::UNIX, Type::DGRAM, None).unwrap();
+        let mut sender = SendHalf::new(socket.into(), Domain::VSOCK);
+        sender.queue_cleartext(&[7; 70_000 - LENGTH_BYTES]);
+        let mut write_sizes = Vec::new();
+        while sender.has_output() {
+            sender.write_queued().unwrap();
+            assert!(!sender.is_blocked());
+            write_sizes.push(peer.read(&mut [0; 70_000]).unwrap());
+        }
+        assert_eq!(write_sizes, [32_768, 32_768, 4_464]);
     }
 }

@@ -9,11 +9,13 @@ use crate::Address;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct TransportCounters {
-    /// Connection attempts.
+    /// Attempts to open a channel.
     pub dial_count: u64,
-    /// Sessions established, dialed or accepted.
+    /// Channels opened, by either side.
     pub handshake_count: u64,
-    /// Handshakes that either side refused.
+    /// Verifications of evidence that the transport has started.
+    pub verification_count: u64,
+    /// Dials that either side refused.
     pub refusal_count: u64,
     /// Frames of a session that failed their authentication.
     pub tampered_count: u64,
@@ -51,21 +53,38 @@ pub struct SlotStatus {
 pub struct TransportStatus {
     pub counters: TransportCounters,
     pub slots: Vec<SlotStatus>,
-    /// Open connections, including those still in their handshake.
+    /// The transport's open connections, including those still in their handshake.
     pub connection_count: usize,
     pub client_count: usize,
-    /// Those of `client_count` that cannot reach a shared enclave.
+    /// The clients that speak protocol version 5.
     pub version_5_client_count: usize,
     /// The last refusal on an accepted connection.
     pub last_inbound_refusal: Option<Refusal>,
 }
 
 impl TransportCounters {
-    /// `sent_bytes` is what the socket took at once, or `None` for a dropped message.
-    pub(crate) fn record_send(&mut self, sent_bytes: Option<usize>) {
-        let Some(sent_bytes) = sent_bytes else { return self.dropped_count += 1 };
-        self.sent_message_count += 1;
-        self.sent_bytes += sent_bytes as u64;
-        self.write_call_count += u64::from(sent_bytes > 0);
+    /// `is_queued` is `None` if the destination had no channel. Returns whether the message is on its way.
+    pub(crate) fn record_send(&mut self, is_queued: Option<bool>) -> bool {
+        *match is_queued {
+            Some(true) => &mut self.sent_message_count,
+            Some(false) => &mut self.dropped_count,
+            None => &mut self.unroutable_count,
+        } += 1;
+        is_queued == Some(true)
+    }
+}
+
+impl std::ops::Add for TransportCounters {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        macro_rules! add_fields {
+            ($($field:ident)*) => { Self { $($field: self.$field + other.$field),* } };
+        }
+        add_fields! {
+            dial_count handshake_count verification_count refusal_count tampered_count junk_count replayed_count
+            malformed_count dropped_count unroutable_count sent_message_count received_message_count sent_bytes
+            received_bytes write_call_count read_call_count
+        }
     }
 }

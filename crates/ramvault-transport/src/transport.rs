@@ -1,36 +1,22 @@
-//! The listeners and endpoints of one thread.
+//! The listeners, sessions and endpoints of one thread.
 
-use std::io::{self, ErrorKind};
-use std::ops::{Deref, DerefMut};
-use std::os::fd::AsRawFd;
+use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
+use mio::Registry;
 use mio::event::Event;
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
-use ramvault_channel::{BootKey, Evidence, LENGTH_BYTES, LocalNode, Preamble, VersionRange};
+use ramvault_channel::{ArrayPolicy, BootKey, Evidence, LocalNode, VersionRange};
 use ramvault_protocol::{ArrayId, Genesis, Slot, Timestamp, Transmit};
 use socket2::Socket;
 
-use crate::endpoint::ArraySetup;
-use crate::{Address, Endpoint, EndpointEvent, Listener, SendJob};
+use crate::endpoint::{Endpoint, EndpointState, SharedState};
+use crate::links::{Admission, Links};
+use crate::record::MemberClaim;
+use crate::{Address, EndpointEvent, EndpointId, EndpointMut, EndpointRef, Listener, SendJob};
 
-const ACCEPT_TOKEN: Token = Token(1 << 47);
-const MAX_UNROUTED_SOCKETS: usize = 1024;
-const ROUTING_TIMEOUT: Duration = Duration::from_secs(3);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// Names an endpoint of a [`Transport`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct EndpointId(usize);
-
-impl EndpointId {
-    /// Returns a small number, which a later endpoint may reuse.
-    pub fn index(self) -> usize {
-        self.0
-    }
-}
+/// The most transports that can share an enclave's key.
+pub const MAX_LANE_COUNT: u8 = 16;
 
 /// Returns which of an enclave's `lane_count` transports serves an array.
 pub fn get_lane(array_id: ArrayId, lane_count: u8) -> u8 {
@@ -48,42 +34,16 @@ pub struct EndpointSetup<'a> {
 
 /// The member that an endpoint serves.
 pub struct MemberEndpoint {
+    /// The enclave's sessions vouch for it.
     pub key: BootKey,
     pub slot: Slot,
     /// Where others reach the enclave.
     pub advertised_address: Address,
-    /// Covers `key`, for peers of protocol version 5.
+    /// Covers `key`. Without it, the member has no sessions with peers of protocol version 5.
     pub evidence: Option<Evidence>,
 }
 
-/// The queries of one endpoint.
-pub struct EndpointRef<'a>(&'a Endpoint);
-/// The queries and commands of one endpoint.
-pub struct EndpointMut<'a>(&'a mut Endpoint);
-
-impl Deref for EndpointRef<'_> {
-    type Target = Endpoint;
-
-    fn deref(&self) -> &Endpoint {
-        self.0
-    }
-}
-
-impl Deref for EndpointMut<'_> {
-    type Target = Endpoint;
-
-    fn deref(&self) -> &Endpoint {
-        self.0
-    }
-}
-
-impl DerefMut for EndpointMut<'_> {
-    fn deref_mut(&mut self) -> &mut Endpoint {
-        self.0
-    }
-}
-
-/// Carries the messages of many arrays. Each iteration of the caller's loop does this:
+/// Carries the messages of many arrays, over one session per peer. Each iteration of the caller's loop does this:
 ///
 /// 1. Poll until [`poll_timeout`](Self::poll_timeout), and pass each event to
 ///    [`handle_event`](Self::handle_event).
@@ -92,178 +52,207 @@ impl DerefMut for EndpointMut<'_> {
 /// 4. Send the state machines' output, then [`flush`](Self::flush).
 ///
 /// An iteration reads a bounded amount. If input remains, `poll_timeout` is in the past.
+/// A `Poll` serves one transport, which uses the tokens below 2^31.
 pub struct Transport {
-    registry: Arc<Registry>,
-    client_node: Option<Arc<LocalNode>>,
-    versions: VersionRange,
-    listeners: Vec<Listener>,
-    endpoints: Vec<Option<(ArrayId, Endpoint)>>,
-    /// Accepted sockets whose preamble has not arrived, with their deadlines.
-    unrouted_sockets: Vec<(Timestamp, Socket)>,
-    accept_at: Timestamp,
-    next_polled_index: usize,
-    next_job_link: usize,
-    removed_traffic_bytes: u64,
+    /// `None` in a client.
+    enclave_key: Option<Arc<BootKey>>,
+    endpoints: Vec<Option<EndpointState>>,
+    shared: SharedState,
+    /// What `get_traffic_bytes` has counted in counters that were reset.
+    earlier_traffic_bytes: u64,
 }
 
 impl Transport {
-    /// Creates a client's transport. `registry` is that of the thread's `Poll`.
+    /// Creates a client's transport. `registry` is that of the thread's `Poll`. Threads may share `node`.
     pub fn for_client(registry: Arc<Registry>, node: Arc<LocalNode>) -> Self {
-        Self::new(registry, Some(node))
+        Self::new(Links::new(registry, Some(node)), None)
     }
 
-    /// Creates an enclave's transport.
-    pub fn for_enclave(registry: Arc<Registry>, _enclave_key: Arc<BootKey>) -> Self {
-        Self::new(registry, None)
+    /// Creates an enclave's transport. It needs [`set_evidence`](Self::set_evidence).
+    pub fn for_enclave(registry: Arc<Registry>, enclave_key: Arc<BootKey>) -> Self {
+        Self::new(Links::new(registry, None), Some(enclave_key))
     }
 
-    fn new(registry: Arc<Registry>, client_node: Option<Arc<LocalNode>>) -> Self {
-        Self {
-            registry,
-            client_node,
-            versions: VersionRange::SUPPORTED,
-            listeners: Vec::new(),
-            endpoints: Vec::new(),
-            unrouted_sockets: Vec::new(),
-            accept_at: Timestamp::MAX,
-            next_polled_index: 0,
-            next_job_link: 0,
-            removed_traffic_bytes: 0,
-        }
+    fn new(links: Links, enclave_key: Option<Arc<BootKey>>) -> Self {
+        let shared = SharedState { links, events: VecDeque::new(), deadline: Timestamp::MAX };
+        Self { enclave_key, endpoints: Vec::new(), shared, earlier_traffic_bytes: 0 }
     }
 
-    /// Sets the evidence of the enclave's key. Sessions between members do not use it.
-    pub fn set_evidence(&mut self, _evidence: Evidence) {}
+    /// Sets or renews the evidence of the enclave's key, which later handshakes present. Sessions stay.
+    ///
+    /// # Panics
+    /// In a client.
+    pub fn set_evidence(&mut self, evidence: Evidence) {
+        let (key, links) =
+            (self.enclave_key.clone().expect("the transport is an enclave's"), &mut self.shared.links);
+        links.node = Some(Arc::new(LocalNode::enclave(key, evidence).with_versions(links.versions)));
+    }
 
-    /// Makes later members offer the protocol versions of another release, for tests.
+    /// Makes an enclave offer the protocol versions of another release, for tests. Call it first.
     pub fn set_versions(&mut self, versions: VersionRange) {
-        self.versions = versions;
+        self.shared.links.versions = versions;
+    }
+
+    /// Says that `lane_count` transports share this enclave's key and listeners, and divide the arrays by
+    /// [`get_lane`]. Peers then keep a session with each. Call it before the first endpoint.
+    ///
+    /// # Panics
+    /// Unless `lane_count` is a power of two up to [`MAX_LANE_COUNT`].
+    pub fn set_lane_count(&mut self, lane_count: u8) {
+        assert!(lane_count.is_power_of_two() && lane_count <= MAX_LANE_COUNT, "lane_count is {lane_count}");
+        self.shared.links.lane_count = lane_count;
     }
 
     /// Accepts connections from `listener` for every endpoint.
     pub fn add_listener(&mut self, listener: Listener) -> io::Result<()> {
-        self.registry.register(&mut SourceFd(&listener.as_raw_fd()), ACCEPT_TOKEN, Interest::READABLE)?;
-        self.listeners.push(listener);
-        Ok(())
+        self.shared.links.add_listener(listener)
     }
 
     /// Takes a socket that another thread has accepted, and has not read from.
-    pub fn add_connection(&mut self, now: Timestamp, socket: Socket) {
-        let source = &mut SourceFd(&socket.as_raw_fd());
-        if self.unrouted_sockets.len() < MAX_UNROUTED_SOCKETS
-            && self.registry.register(source, ACCEPT_TOKEN, Interest::READABLE).is_ok()
-        {
-            self.unrouted_sockets.push((now + ROUTING_TIMEOUT, socket));
-        }
+    pub fn add_connection(&mut self, _now: Timestamp, socket: Socket) {
+        self.shared.links.add_connection(socket);
     }
-
-    /// Says how many transports share this enclave's key and listeners. Sessions between members do not depend on it.
-    pub fn set_lane_count(&mut self, _lane_count: u8) {}
 
     /// Closes the listener that is bound to `address`, and returns whether there was one. Its sessions stay.
     pub fn remove_listener(&mut self, address: &Address) -> bool {
-        self.listeners.extract_if(.., |listener| listener.get_address() == address).count() > 0
+        self.shared.links.remove_listener(address)
     }
 
     /// Returns the bound addresses, oldest first.
     pub fn iter_listen_addresses(&self) -> impl Iterator<Item = &Address> {
-        self.listeners.iter().map(Listener::get_address)
+        self.shared.links.iter_listen_addresses()
     }
 
-    /// Adds an endpoint, which starts to dial in the next `handle_timeout`.
+    /// Adds an endpoint, which starts to dial in the next `handle_timeout`. An array has at most one.
     pub fn add_endpoint(&mut self, setup: EndpointSetup<'_>) -> io::Result<EndpointId> {
-        let array_id = setup.genesis.compute_id();
-        if self.endpoints.iter().flatten().any(|(other, _)| *other == array_id) {
-            return Err(io::Error::new(
-                ErrorKind::AlreadyExists,
-                format!("array {array_id} has an endpoint"),
-            ));
-        }
-        let (node, advertised_address) = match (setup.member, &self.client_node) {
-            (None, Some(node)) => (Arc::clone(node), None),
-            (Some(MemberEndpoint { key, slot, advertised_address, evidence: Some(evidence) }), None) => (
-                Arc::new(LocalNode::member(key, slot, evidence).with_versions(self.versions)),
-                Some(advertised_address),
-            ),
-            _ => return Err(io::Error::other("an enclave's endpoint needs a member with evidence")),
+        let links = &mut self.shared.links;
+        let (member, version_5_node) = match (setup.member, &self.enclave_key) {
+            (None, None) => (None, links.node.clone()),
+            (Some(MemberEndpoint { key, slot, advertised_address, evidence }), Some(_))
+                if links.node.is_some() || evidence.is_some() =>
+            {
+                let claim = MemberClaim { key: key.get_public_key(), slot, advertised_address };
+                let create_node =
+                    |evidence| LocalNode::member(key, slot, evidence).with_versions(links.versions);
+                (Some(claim), evidence.map(create_node).map(Arc::new))
+            }
+            _ => {
+                return Err(io::Error::other(
+                    "an enclave's endpoint needs evidence and a member, and a client's no member",
+                ));
+            }
         };
-        let index = self.endpoints.iter().position(Option::is_none).unwrap_or(self.endpoints.len());
-        self.endpoints.resize_with(self.endpoints.len().max(index + 1), || None);
-        let endpoint = Endpoint::new(ArraySetup {
-            node,
-            genesis: setup.genesis,
-            addresses: setup.addresses,
-            advertised_address,
-            registry: Arc::clone(&self.registry),
-            endpoint_index: index,
-        });
-        self.endpoints[index] = Some((array_id, endpoint));
-        self.accept_at = Timestamp::ZERO;
-        Ok(EndpointId(index))
+        let own_slot = member.as_ref().map(|member| member.slot);
+        let id = links.add_admission(Admission {
+            policy: ArrayPolicy::new(setup.genesis),
+            member,
+            version_5_node,
+            counters: Default::default(),
+            last_inbound_refusal: None,
+        })?;
+        self.endpoints.resize_with(self.endpoints.len().max(id.0 + 1), || None);
+        self.endpoints[id.0] =
+            Some(EndpointState::new(id, own_slot, setup.genesis.geometry.slot_count(), setup.addresses));
+        self.shared.deadline = Timestamp::ZERO;
+        Ok(id)
     }
 
-    /// Closes the endpoint's sessions, and drops its queued messages and events.
-    pub fn remove_endpoint(&mut self, _now: Timestamp, id: EndpointId) {
-        let counters = self.get_endpoint(id).get_counters();
-        self.removed_traffic_bytes += counters.sent_bytes + counters.received_bytes;
+    /// Closes the endpoint's channels, and wipes its key and its queued messages and events. Other endpoints keep
+    /// their sessions.
+    pub fn remove_endpoint(&mut self, now: Timestamp, id: EndpointId) {
+        if self.shared.links.find_first_endpoint() == Some(id) {
+            // It has reported these, so the next endpoint must not.
+            self.earlier_traffic_bytes = self.get_traffic_bytes();
+            self.shared.links.counters = Default::default();
+        }
+        self.shared.links.remove_admission(now, id);
+        self.shared.events.retain(|(other, _)| *other != id);
         self.endpoints[id.0] = None;
     }
 
     /// # Panics
     /// If the endpoint was removed.
     pub fn get_endpoint(&self, id: EndpointId) -> EndpointRef<'_> {
-        EndpointRef(&self.endpoints[id.0].as_ref().expect("the endpoint exists").1)
+        Endpoint { state: self.endpoints[id.0].as_ref().expect("the endpoint exists"), shared: &self.shared }
     }
 
     /// # Panics
     /// If the endpoint was removed.
     pub fn get_endpoint_mut(&mut self, id: EndpointId) -> EndpointMut<'_> {
-        EndpointMut(&mut self.endpoints[id.0].as_mut().expect("the endpoint exists").1)
+        Endpoint {
+            state: self.endpoints[id.0].as_mut().expect("the endpoint exists"),
+            shared: &mut self.shared,
+        }
     }
 
     /// Returns the bytes sent and received since creation.
     pub fn get_traffic_bytes(&self) -> u64 {
-        let counters = self.endpoints.iter().flatten().map(|(_, endpoint)| endpoint.get_counters());
-        counters.fold(self.removed_traffic_bytes, |sum, next| sum + next.sent_bytes + next.received_bytes)
+        let counters = &self.shared.links.counters;
+        self.earlier_traffic_bytes + counters.sent_bytes + counters.received_bytes
+    }
+
+    /// Returns whether another thread is verifying a peer's evidence. An event follows.
+    pub fn is_verifying(&self) -> bool {
+        self.shared.links.is_verifying()
     }
 
     /// Records a readiness event. It does no I/O.
     pub fn handle_event(&mut self, event: &Event) {
-        match self.endpoints.get_mut(Endpoint::get_endpoint_index(event.token())) {
-            Some(Some((_, endpoint))) => endpoint.handle_event(event),
-            _ => self.accept_at = Timestamp::ZERO,
-        }
+        self.shared.links.handle_event(event);
     }
 
-    /// Returns the next event of this iteration, reading from sockets as needed.
+    /// Returns the next event of this iteration, reading from sockets as needed. Clients are read first.
     pub fn poll_event(&mut self, now: Timestamp) -> Option<(EndpointId, EndpointEvent)> {
-        while let Some(entry) = self.endpoints.get_mut(self.next_polled_index) {
-            if let Some(event) = entry.as_mut().and_then(|(_, endpoint)| endpoint.poll_event(now)) {
-                return Some((EndpointId(self.next_polled_index), event));
+        loop {
+            if let Some(event) = self.shared.events.pop_front() {
+                return Some(event);
             }
-            self.next_polled_index += 1;
+            match self.shared.links.events.pop_front() {
+                Some((id, event)) => {
+                    if let Some(message) = self.get_endpoint_mut(id).handle_channel_event(now, event) {
+                        return Some((id, message));
+                    }
+                }
+                None if self.shared.links.read_next_link(now) => {}
+                None => return None,
+            }
         }
-        self.next_polled_index = 0;
-        None
     }
 
     /// Returns when the next iteration is due.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let deadlines = self.endpoints.iter().flatten().filter_map(|(_, endpoint)| endpoint.poll_timeout());
-        Some(deadlines.fold(self.accept_at, Timestamp::min)).filter(|deadline| *deadline != Timestamp::MAX)
+        let deadline = if self.shared.events.is_empty() { self.shared.deadline } else { Timestamp::ZERO };
+        Some(deadline.min(self.shared.links.get_deadline())).filter(|deadline| *deadline != Timestamp::MAX)
     }
 
-    /// Accepts, dials, retransmits handshakes and probes silent links.
+    /// Accepts, dials, retransmits handshakes and probes silent sessions. It returns at once if nothing is due.
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        if self.accept_at <= now {
-            self.accept_sockets(now);
+        self.shared.links.handle_timeout(now);
+        self.apply_channel_events(now);
+        if now < self.shared.deadline {
+            return;
         }
-        self.endpoints.iter_mut().flatten().for_each(|(_, endpoint)| endpoint.handle_timeout(now));
+        self.shared.deadline = Timestamp::MAX;
+        for state in self.endpoints.iter_mut().flatten() {
+            if state.deadline <= now {
+                Endpoint { state: &mut *state, shared: &mut self.shared }.handle_timeout(now);
+            }
+            self.shared.deadline = self.shared.deadline.min(state.deadline);
+        }
     }
 
-    /// Writes the queued frames of all endpoints.
+    /// Lets the endpoints act now, so that their hints share a frame with the records that open their channels.
+    fn apply_channel_events(&mut self, now: Timestamp) {
+        while let Some((id, event)) = self.shared.links.events.pop_front() {
+            let message = self.get_endpoint_mut(id).handle_channel_event(now, event);
+            self.shared.events.extend(message.map(|message| (id, message)));
+        }
+    }
+
+    /// Seals what is queued for all endpoints, with one system call for each session that has any. A long queue
+    /// takes several iterations.
     pub fn flush(&mut self, now: Timestamp) {
-        self.endpoints.iter_mut().flatten().for_each(|(_, endpoint)| endpoint.flush(now));
+        self.shared.links.flush(now);
     }
 
     /// Like `send`, but leaves the work to a job from [`take_send_job`](Self::take_send_job).
@@ -271,51 +260,13 @@ impl Transport {
         self.get_endpoint_mut(id).defer_send(now, transmit);
     }
 
-    /// Returns a job for a session that has deferred messages and no unfinished job.
+    /// Returns a job for the session that has had deferred messages, and no unfinished job, for the longest time.
     pub fn take_send_job(&mut self) -> Option<SendJob> {
-        let mut endpoints = self.endpoints.iter_mut().flatten();
-        let job = endpoints.find_map(|(_, endpoint)| endpoint.take_send_job(self.next_job_link))?;
-        self.next_job_link = job.get_link_index() + 1;
-        Some(job)
+        self.shared.links.take_send_job()
     }
 
     /// Takes back a job. Its session may have closed since.
     pub fn finish_send_job(&mut self, now: Timestamp, job: SendJob) {
-        if let Some((_, endpoint)) = &mut self.endpoints[job.endpoint_index] {
-            endpoint.finish_send_job(now, job);
-        }
-    }
-
-    fn accept_sockets(&mut self, now: Timestamp) {
-        self.accept_at = Timestamp::MAX;
-        let Some(first_index) = self.endpoints.iter().position(Option::is_some) else { return };
-        for index in 0..self.listeners.len() {
-            loop {
-                match self.listeners[index].accept_socket().map_err(|error| error.kind()) {
-                    Ok(socket) => self.add_connection(now, socket),
-                    Err(ErrorKind::ConnectionAborted) => {}
-                    Err(ErrorKind::WouldBlock) => break,
-                    Err(_) => break self.accept_at = now + ACCEPT_RETRY_DELAY,
-                }
-            }
-        }
-        for (deadline, socket) in std::mem::take(&mut self.unrouted_sockets) {
-            let mut bytes = [0; 64];
-            let result = rustix::net::recv(&socket, &mut bytes[..], rustix::net::RecvFlags::PEEK);
-            let has_choice = self.endpoints.iter().flatten().nth(1).is_some();
-            if result == Err(rustix::io::Errno::AGAIN) && now < deadline && has_choice {
-                self.accept_at = self.accept_at.min(deadline);
-                self.unrouted_sockets.push((deadline, socket));
-                continue;
-            }
-            let _ = self.registry.deregister(&mut SourceFd(&socket.as_raw_fd()));
-            let array_id = Preamble::decode(&bytes[LENGTH_BYTES..]).map(|preamble| preamble.array_id);
-            // The first endpoint refuses what names no other.
-            let index = self
-                .endpoints
-                .iter()
-                .position(|entry| entry.as_ref().is_some_and(|(other, _)| Some(*other) == array_id));
-            self.get_endpoint_mut(EndpointId(index.unwrap_or(first_index))).accept_socket(now, socket);
-        }
+        self.shared.links.finish_send_job(now, job);
     }
 }

@@ -1,11 +1,11 @@
 use ramvault_codec::{Geometry, SecretBytes};
-use ramvault_protocol::{Genesis, Identity, Peer};
+use ramvault_protocol::{Genesis, Identity, Peer, Slot};
 
 use super::*;
 use crate::testing::TestKeys;
 use crate::{
-    BootKey, CredentialKey, Evidence, LENGTH_BYTES, Measurement, OpenError, PlatformKey, ReleaseKey,
-    VersionRange, decode_refusal, encode_refusal,
+    ArrayPolicy, BootKey, CredentialKey, Evidence, LENGTH_BYTES, Measurement, OpenError, PlatformKey,
+    ReleaseKey, VerifiedSession, VersionRange, accept_hello, decode_refusal, encode_refusal,
 };
 
 /// Returns the dialer's and the listener's sessions.
@@ -13,21 +13,21 @@ fn run_handshake(
     genesis: &Genesis,
     dialer: &LocalNode,
     listener: &LocalNode,
-) -> Result<(Session, Session), HandshakeError> {
+) -> Result<(VerifiedSession, VerifiedSession), HandshakeError> {
     let mut policy = ArrayPolicy::new(genesis);
     let mut initiator = Initiator::new(dialer, &policy, b"dialer");
     let (accepted, welcome) = accept_hello(listener, &mut policy, b"listener", initiator.get_hello())?;
     Ok((initiator.accept_welcome(dialer, &mut policy, &welcome)?, accepted))
 }
 
-fn seal_payload(session: &mut Session, payload: &[u8]) -> Vec<u8> {
+fn seal_payload(session: &mut VerifiedSession, payload: &[u8]) -> Vec<u8> {
     let mut output = SecretBytes::default();
-    session.sealer.seal_frame(&mut output, |output| output.extend_from_slice(payload));
+    session.session.sealer.seal_frame(&mut output, |output| output.extend_from_slice(payload));
     output[LENGTH_BYTES..].to_vec()
 }
 
-fn open_copy(session: &mut Session, frame: &[u8]) -> Result<Vec<u8>, OpenError> {
-    session.opener.open_frame(&mut frame.to_vec()).map(|payload| payload.to_vec())
+fn open_copy(session: &mut VerifiedSession, frame: &[u8]) -> Result<Vec<u8>, OpenError> {
+    session.session.opener.open_frame(&mut frame.to_vec()).map(|payload| payload.to_vec())
 }
 
 fn generate_bit_flips(frame: &[u8]) -> impl Iterator<Item = Vec<u8>> {
@@ -45,7 +45,7 @@ fn authenticates_both_sides() {
     let client = LocalNode::client(&keys.credential_key);
     let (mut dialed, mut accepted) = run_handshake(&genesis, &client, &members[2]).unwrap();
     assert_eq!(dialed.peer, Peer::Member(Identity { key: members[2].get_key(), release: 1 }));
-    assert_eq!((dialed.slot, &dialed.application_data[..]), (Some(Slot(2)), &b"listener"[..]));
+    assert_eq!((dialed.slot, &dialed.session.application_data[..]), (Some(Slot(2)), &b"listener"[..]));
     assert_eq!((accepted.peer, accepted.slot), (Peer::Client(client.get_key()), None));
     let request = seal_payload(&mut dialed, b"request");
     assert_eq!(open_copy(&mut dialed, &request), Err(OpenError::Tampered), "a reflected frame must not open");
@@ -128,7 +128,7 @@ fn negotiates_the_highest_common_version() {
     }
     for (dialer, listener, expected) in [(0, 1, 2), (1, 0, 2), (2, 1, 3)] {
         let (dialed, accepted) = run_handshake(&genesis, &members[dialer], &members[listener]).unwrap();
-        assert_eq!((dialed.version, accepted.version), (expected, expected));
+        assert_eq!((dialed.session.version, accepted.session.version), (expected, expected));
     }
     let expected =
         Refusal::UnsupportedVersion { offered: members[0].versions, supported: members[2].versions };
@@ -196,7 +196,7 @@ fn accepts_the_recorded_hellos_of_protocol_version_1() {
     let mut policy = ArrayPolicy::new(&genesis);
     let accept_line = |line| {
         let (session, _) = accept_hello(&listener, &mut policy, b"", &hex::decode(line).unwrap()).unwrap();
-        assert_eq!((session.version, &session.application_data[..]), (1, &b"data"[..]));
+        assert_eq!((session.session.version, &session.session.application_data[..]), (1, &b"data"[..]));
         session.slot
     };
     let slots: Vec<_> = include_str!("hellos-1.txt").lines().map(accept_line).collect();

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use ramvault_protocol::{NodeKey, Timestamp};
 
-use super::Endpoint;
+use super::EndpointMut;
 use crate::dialer::AddressHint;
-use crate::socket::connect_socket;
+use crate::record::{ChannelId, kind};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// Exceeds `REQUEST_INTERVAL` and the longest handshake together.
@@ -26,32 +26,38 @@ pub(super) struct DialTestState {
     has_failed: bool,
 }
 
-/// Marks a client's link that closes as soon as its handshake has authenticated the listener.
+/// A client's dial that opens no channel, and does not affect its slot's backoff or refusal.
 pub(super) struct DialTest {
+    dial: ChannelId,
     requester: NodeKey,
     target: AddressHint,
 }
 
-impl Endpoint {
+impl EndpointMut<'_> {
     /// Returns whether `client` has a session with this member, and has not recently shown that it can open one with
     /// the enclave `key`. Calls repeat the test. An enclave that will take over this member's address is not
     /// tested. A failed test counts until one succeeds, because a client that has paused or restarts will return.
     pub fn is_unreachable_for_client(&mut self, now: Timestamp, client: NodeKey, key: NodeKey) -> bool {
-        let Some(client_index) =
-            self.routes.iter().rfind(|route| route.key == client).map(|route| route.link_index)
-        else {
-            let route = self.routes.iter_mut().find(|route| route.key == key);
+        let Some(client_channel) = self.state.find_route(client).map(|route| route.channel) else {
+            let route = self.state.routes.iter_mut().find(|route| route.key == key);
             return route.is_some_and(|route| {
                 let state = &mut route.dial_test;
                 state.first_request_time = None;
                 state.has_failed
             });
         };
-        let Some(route) = self.routes.iter_mut().find(|route| route.key == key) else { return true };
+        let Some(route) = self.state.routes.iter_mut().find(|route| route.key == key) else { return true };
         let Some((slot, address)) = route.remote.slot.zip(route.remote.advertised_address.clone()) else {
             return true;
         };
-        if String::from(address.clone()) == self.context.advertised_address {
+        if self
+            .shared
+            .links
+            .get_admission(self.state.id)
+            .member
+            .as_ref()
+            .is_some_and(|member| member.advertised_address == address)
+        {
             return false;
         }
         let state = &mut route.dial_test;
@@ -60,10 +66,13 @@ impl Endpoint {
         state.has_failed |= now >= *state.first_request_time.get_or_insert(now) + RESULT_LIFETIME;
         if now >= state.next_request_time {
             state.next_request_time = now + REQUEST_INTERVAL;
-            self.get_link(client_index)
-                .connection
-                .queue_dial_request(now, &AddressHint { slot, key, address });
-            self.schedule_write(client_index);
+            self.shared.links.send_value(
+                client_channel,
+                kind::DIAL_REQUEST,
+                &AddressHint { slot, key, address },
+            );
+            // So the session of a client that has vanished ends soon.
+            self.shared.links.expect_reply(now, client_channel);
         }
         !is_reached
     }
@@ -73,45 +82,29 @@ impl Endpoint {
         if self.has_session(target.key) {
             return self.report_dial_success(requester, target.key);
         }
-        let mut tests = self.links.iter().flatten().filter_map(|link| link.dial_test.as_ref());
-        let is_running = tests.any(|test| test.target.slot == target.slot);
-        if is_running || target.slot.index() >= self.dialers.len() {
-            return;
-        }
-        let carrier = connect_socket(&target.address);
-        self.context.counters.dial_count += 1;
-        match carrier
-            .and_then(|carrier| self.add_link(now, carrier, Some((target.slot, target.address.clone()))))
-        {
-            Ok(index) => {
-                let link = self.get_link(index);
-                // The link must not affect the slot's backoff, refusal or session.
-                (link.dial_target, link.dial_test) = (None, Some(DialTest { requester, target }));
-            }
-            Err(error) => tracing::debug!(slot = target.slot.0, %error, "dial test failed"),
+        let is_running = self.state.dial_tests.iter().any(|test| test.target.slot == target.slot);
+        if !is_running && target.slot.index() < self.state.dialers.len() {
+            let dial = self.shared.links.start_dial(now, self.state.id, target.address.clone(), true);
+            self.state.dial_tests.push(DialTest { dial, requester, target });
         }
     }
 
-    /// Closes the link before it is confirmed, so that it replaces no session at the listener.
-    pub(super) fn finish_dial_test(&mut self, now: Timestamp, index: usize, test: DialTest) {
-        let key = self.get_link(index).connection.get_remote().map(|remote| remote.get_key());
-        self.close_link(now, index);
-        if key == Some(test.target.key) {
+    /// `key` is that of the member that has answered.
+    pub(super) fn finish_dial_test(&mut self, dial: ChannelId, key: Option<NodeKey>) {
+        let test = self.state.dial_tests.extract_if(.., |test| test.dial == dial).next();
+        if let Some(test) = test.filter(|test| key == Some(test.target.key)) {
             self.report_dial_success(test.requester, test.target.key);
         }
     }
 
     fn report_dial_success(&mut self, requester: NodeKey, key: NodeKey) {
-        if let Some(index) =
-            self.routes.iter().rfind(|route| route.key == requester).map(|route| route.link_index)
-        {
-            self.get_link(index).connection.queue_dial_success(key);
-            self.schedule_write(index);
+        if let Some(route) = self.state.find_route(requester) {
+            self.shared.links.send_value(route.channel, kind::DIAL_SUCCESS, &key.0);
         }
     }
 
     pub(super) fn record_dial_success(&mut self, now: Timestamp, client: NodeKey, key: NodeKey) {
-        for route in self.routes.iter_mut().filter(|route| route.key == key) {
+        for route in self.state.routes.iter_mut().filter(|route| route.key == key) {
             let state = &mut route.dial_test;
             (state.last_success, state.first_request_time, state.has_failed) =
                 (Some((client, now)), None, false);

@@ -3,11 +3,12 @@
 use std::io::{self, Write};
 use std::net::TcpStream;
 
-use ramvault_channel::{ArrayPolicy, Initiator, LocalNode};
+use ramvault_channel::LocalNode;
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{Destination, Message, Segment, Slot, Transmit};
 
 use crate::network::{Network, SLOT_COUNT};
+use crate::raw_peer::create_initiator;
 
 #[test]
 fn drops_deferred_messages_beyond_the_limit() {
@@ -67,7 +68,7 @@ fn a_handshake_outlasts_a_flood_of_junk_and_of_another_nodes_hellos() {
     network.wait_until(|network| network.get_node(0).get_endpoint().get_status().connection_count == 0);
     let [own_hello, recorded_hello] = [(); 2].map(|()| {
         let node = LocalNode::client(&network.keys.credential_key);
-        let initiator = Initiator::new(&node, &ArrayPolicy::new(&network.genesis), &[]);
+        let initiator = create_initiator(&node, network.genesis.compute_id());
         [&(initiator.get_hello().len() as u32).to_le_bytes(), initiator.get_hello()].concat()
     });
     let address = network.get_tcp_address(0);
@@ -100,7 +101,7 @@ fn answers_only_a_few_copies_of_a_replayed_hello() {
     let mut network = Network::start();
     (1..SLOT_COUNT).for_each(|index| network.kill_node(index));
     let node = LocalNode::client(&network.keys.credential_key);
-    let initiator = Initiator::new(&node, &ArrayPolicy::new(&network.genesis), &[]);
+    let initiator = create_initiator(&node, network.genesis.compute_id());
     let hello = initiator.get_hello();
     let copies = [&(hello.len() as u32).to_le_bytes(), hello].concat().repeat(128);
     network.wait_until(|network| network.get_node(0).get_endpoint().get_status().connection_count == 0);

@@ -1,12 +1,17 @@
 //! Endpoints on real sockets.
 
+mod channels;
+mod evidence;
 mod limits;
 mod network;
 mod next_release;
 mod proxy;
+mod raw_peer;
 mod reachability;
+mod shared_sessions;
 mod slow_peers;
 mod successors;
+mod version_5;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -261,14 +266,21 @@ fn a_refused_client_learns_the_cause() {
     });
 
     let actual = network.genesis.compute_id();
-    network.genesis = network.keys.create_array().0;
-    let expected = Refusal::WrongArray { expected: network.genesis.compute_id(), actual };
-    let client =
-        network.add_node(LocalNode::client(&network.keys.credential_key), None, network.addresses.clone());
-    network.wait_until(|network| {
-        network.get_node(client).get_endpoint().get_last_refusal(Slot(0)) == Some(&expected)
-    });
-    assert_eq!(network.count_connected(client), 0);
+    for keys in [None, Some(TestKeys::generate())] {
+        let is_foreign = keys.map(|keys| network.keys = keys).is_some();
+        network.genesis = network.keys.create_array().0;
+        let wrong_array = Refusal::WrongArray { expected: network.genesis.compute_id(), actual };
+        let expected = if is_foreign { wrong_array } else { Refusal::NoMember };
+        let client = network.add_node(
+            LocalNode::client(&network.keys.credential_key),
+            None,
+            network.addresses.clone(),
+        );
+        network.wait_until(|network| {
+            network.get_node(client).get_endpoint().get_last_refusal(Slot(0)) == Some(&expected)
+        });
+        assert_eq!(network.count_connected(client), 0);
+    }
 }
 
 #[test]

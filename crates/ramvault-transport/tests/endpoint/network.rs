@@ -27,6 +27,9 @@ pub struct Node {
     pub key: NodeKey,
     /// The sender and id of each received message.
     pub received: Vec<(NodeKey, u32)>,
+    /// The endpoint that got each of `received`.
+    pub receivers: Vec<EndpointId>,
+    pub enclave_key: Option<NodeKey>,
     pub is_paused: bool,
 }
 
@@ -40,6 +43,14 @@ impl Node {
     }
 }
 
+/// A further array, whose members share the founders' enclaves.
+pub struct Array {
+    pub genesis: Genesis,
+    /// By slot.
+    pub ids: Vec<EndpointId>,
+    pub keys: Vec<NodeKey>,
+}
+
 pub struct Network {
     pub keys: TestKeys,
     pub genesis: Genesis,
@@ -49,6 +60,12 @@ pub struct Network {
     origin: Instant,
     skipped_time: Duration,
     frozen_time: Option<Timestamp>,
+}
+
+/// Returns a message of about `padding_bytes` that carries `id`.
+pub fn create_transmit(destination: Destination, id: u32, padding_bytes: usize) -> Transmit {
+    let body = Body::RepairHint { sectors: vec![SectorIndex(u32::MAX); padding_bytes / 5] };
+    Transmit { destination, message: Message { segment: Segment(id.into()), body } }
 }
 
 pub fn bind_loopback() -> Listener {
@@ -104,18 +121,31 @@ impl Network {
     ) -> usize {
         let (key, poll) = (node.get_key(), Poll::new().unwrap());
         let registry = Arc::new(poll.registry().try_clone().unwrap());
+        let mut enclave_key = None;
         let (mut transport, member) = match listener {
             None => (Transport::for_client(registry, node.into()), None),
             Some((listener, advertised_address)) => {
-                let mut transport = Transport::for_enclave(registry, BootKey::generate().into());
+                let key = BootKey::generate();
+                let public_key = *enclave_key.insert(key.get_public_key());
+                let mut transport = Transport::for_enclave(registry, key.into());
                 transport.add_listener(listener).unwrap();
                 transport.set_versions(node.get_versions());
                 let (key, slot, evidence) = node.into_member_parts();
+                transport.set_evidence(self.keys.create_evidence(public_key, evidence.certificate.release));
                 (transport, Some(MemberEndpoint { key, slot, advertised_address, evidence: Some(evidence) }))
             }
         };
         let id = transport.add_endpoint(EndpointSetup { genesis: &self.genesis, addresses, member }).unwrap();
-        self.nodes.push(Some(Node { transport, id, poll, key, received: Vec::new(), is_paused: false }));
+        self.nodes.push(Some(Node {
+            transport,
+            id,
+            poll,
+            key,
+            received: Vec::new(),
+            receivers: Vec::new(),
+            enclave_key,
+            is_paused: false,
+        }));
         self.nodes.len() - 1
     }
 
@@ -134,6 +164,27 @@ impl Network {
             self.add_node(LocalNode::client(&self.keys.credential_key), None, self.addresses.clone());
         self.wait_until(|network| network.count_connected(client) == SLOT_COUNT);
         client
+    }
+
+    pub fn add_array(&mut self) -> Array {
+        let boot_keys = [(); SLOT_COUNT].map(|()| BootKey::generate());
+        let keys = Vec::from_iter(boot_keys.iter().map(BootKey::get_public_key));
+        let (genesis, addresses) =
+            (self.keys.create_genesis(self.genesis.geometry, 64, &keys), self.addresses.clone());
+        let ids = boot_keys.into_iter().enumerate().map(|(index, key)| {
+            let advertised_address = addresses[index].clone().unwrap();
+            let member =
+                Some(MemberEndpoint { key, slot: Slot(index as u8), advertised_address, evidence: None });
+            let setup = EndpointSetup { genesis: &genesis, addresses: addresses.clone(), member };
+            self.get_node(index).transport.add_endpoint(setup).unwrap()
+        });
+        Array { ids: ids.collect(), genesis, keys }
+    }
+
+    pub fn add_client_endpoint(&mut self, client: usize, array: &Array) -> EndpointId {
+        let setup =
+            EndpointSetup { genesis: &array.genesis, addresses: self.addresses.clone(), member: None };
+        self.get_node(client).transport.add_endpoint(setup).unwrap()
     }
 
     pub fn kill_node(&mut self, index: usize) {
@@ -157,7 +208,18 @@ impl Network {
     }
 
     pub fn count_connected(&mut self, index: usize) -> usize {
-        self.get_node(index).get_endpoint().get_status().slots.iter().filter(|slot| slot.is_connected).count()
+        let id = self.get_node(index).id;
+        self.count_channels(index, id)
+    }
+
+    pub fn count_channels(&mut self, index: usize, id: EndpointId) -> usize {
+        let endpoint = self.get_node(index).transport.get_endpoint(id);
+        (0..SLOT_COUNT as u8).filter(|&slot| endpoint.is_connected(Slot(slot))).count()
+    }
+
+    pub fn send_from(&mut self, from: usize, id: EndpointId, transmit: &Transmit) -> bool {
+        let now = self.get_time();
+        self.get_node(from).transport.get_endpoint_mut(id).send(now, transmit)
     }
 
     /// Sends a message of about `padding_bytes` that carries `id`.
@@ -168,9 +230,8 @@ impl Network {
         id: u32,
         padding_bytes: usize,
     ) -> bool {
-        let body = Body::RepairHint { sectors: vec![SectorIndex(u32::MAX); padding_bytes / 5] };
-        let (now, message) = (self.get_time(), Message { segment: Segment(id.into()), body });
-        self.get_node(from).get_endpoint().send(now, &Transmit { destination, message })
+        let endpoint_id = self.get_node(from).id;
+        self.send_from(from, endpoint_id, &create_transmit(destination, id, padding_bytes))
     }
 
     /// Retransmits a message until node `to` has it.
@@ -197,8 +258,9 @@ impl Network {
         }
         let now = self.get_time();
         for node in self.nodes.iter_mut().flatten().filter(|node| !node.is_paused) {
-            while let Some((_, event)) = node.transport.poll_event(now) {
+            while let Some((id, event)) = node.transport.poll_event(now) {
                 if let EndpointEvent::Message { from, message } = event {
+                    node.receivers.push(id);
                     node.received.push((from.key(), message.segment.0.try_into().unwrap()));
                 }
             }
@@ -227,9 +289,9 @@ impl Network {
     }
 
     fn has_unread_input(&self) -> bool {
-        self.nodes
-            .iter()
-            .flatten()
-            .any(|node| !node.is_paused && node.transport.poll_timeout() == Some(Duration::ZERO))
+        self.nodes.iter().flatten().any(|node| {
+            !node.is_paused
+                && (node.transport.poll_timeout() == Some(Duration::ZERO) || node.transport.is_verifying())
+        })
     }
 }

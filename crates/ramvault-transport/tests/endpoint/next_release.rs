@@ -1,12 +1,9 @@
 //! What this release must tolerate so that the next one can add a protocol version.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
-
-use ramvault_channel::{ArrayPolicy, Initiator, LENGTH_BYTES, LocalNode, VersionRange};
-use ramvault_codec::SecretBytes;
+use ramvault_channel::{LocalNode, VersionRange};
 
 use crate::network::Network;
+use crate::raw_peer::{MESSAGE, RawPeer, encode_message, encode_record};
 
 #[test]
 fn a_peer_with_a_newer_version_keeps_its_session_after_unknown_content() {
@@ -14,28 +11,13 @@ fn a_peer_with_a_newer_version_keeps_its_session_after_unknown_content() {
     let current_version = VersionRange::SUPPORTED.max;
     let versions = VersionRange { min: current_version, max: current_version + 1 };
     let node = LocalNode::client(&network.keys.credential_key).with_versions(versions);
-    let mut policy = ArrayPolicy::new(&network.genesis);
-    let mut initiator = Initiator::new(&node, &policy, b"");
+    let (mut peer, array_id) = (RawPeer::connect(&mut network, &node), network.genesis.compute_id());
+    assert_eq!(peer.session.version, current_version);
+    let channel = peer.open_channel(&mut network, array_id, 1, None).unwrap();
 
-    let mut stream = TcpStream::connect(network.get_tcp_address(0)).unwrap();
-    let hello = initiator.get_hello();
-    stream.write_all(&[&(hello.len() as u32).to_le_bytes(), hello].concat()).unwrap();
-    stream.set_nonblocking(true).unwrap();
-    let mut length = [0; LENGTH_BYTES];
-    network.wait_until(|_| stream.peek(&mut length).is_ok());
-    stream.set_nonblocking(false).unwrap();
-    stream.read_exact(&mut length).unwrap();
-    let mut welcome = vec![0; u32::from_le_bytes(length) as usize];
-    stream.read_exact(&mut welcome).unwrap();
-    let mut session = initiator.accept_welcome(&node, &mut policy, &welcome).unwrap();
-    assert_eq!(session.version, current_version);
-
-    // An unknown content type, a message with an unknown variant, and `GetRecord` in segment 7.
-    let mut frames = SecretBytes::default();
-    for payload in [&[99, 1, 2][..], &[0, 6, 99, 1, 2], &[0, 7, 0]] {
-        session.sealer.seal_frame(&mut frames, |output| output.extend_from_slice(payload));
-    }
-    stream.write_all(&frames).unwrap();
+    let unknown_kind = encode_record(99, channel, 1, &[1, 2]);
+    let unknown_variant = encode_record(MESSAGE, channel, 1, &[6, 99, 1, 2]);
+    peer.send_frame(&[unknown_kind, unknown_variant, encode_message(channel, 1, 7)].concat());
     network.wait_until(|network| !network.get_node(0).received.is_empty());
     let member = network.get_node(0);
     assert_eq!(member.received, [(node.get_key(), 7)]);
