@@ -1,0 +1,52 @@
+# Supervising shared enclaves
+
+**Problem.** The supervisor had one type for a process and its member, and every rule ended in SIGKILL. With 64 members in a process, one array's replaced member could be another array's fourth loss.
+A Nitro machine also runs at most 4 enclaves, so a successor can no longer start beside every member.
+
+## Two types, one lock
+
+`Enclave` is the process: its connection, silence, evidence, listeners and exit. `HostedMember` is a handle to one entry in it. A port has enclaves, and a slot has members, so the rules for leaving, prefill, memory and the repair budget kept their code.
+
+| option | why not |
+|---|---|
+| A mutex per member | The proof that an enclave is silent must be checked together with all its members, and with the socket |
+| A thread that owns each enclave, with channels | The literal layout would have 845 threads, and a task limit would then stop supervision |
+| `CreateMember` also for one member | A dedicated successor takes its port within a millisecond because the incumbent exits by itself, also without a daemon. And enclaves of 0.3.0 know only the boot member |
+
+So the kinds differ in how a request is wrapped, and in who ends the process. A dedicated enclave never gets a second member: when a conversion gives its port more slots, it is replaced like any other. That costs one more copy of one member, and saves a third kind.
+
+The old code wrote each request whole or dropped it. 64 assignments exceed the socket's buffer, so there is now a bounded queue. It needs no `EPOLLOUT`, because a full buffer means that a response will come.
+
+An adopted shared enclave names its members by array id, and they get their slots from the layout. Storing the array's index in the enclave would have avoided that step, but an index means nothing once an enclave serves several volumes.
+
+## When a process may be killed
+
+The old rules now give a member a proof, and one function kills. A proof is final (never assigned, or replaced in a known occupancy), or holds while the enclave has been silent since some time (a candidate). An enclave's proof is the weakest of its members'.
+An enclave that answers is never killed: it wipes the member.
+
+The published socket names look like a complete list of members, but another user can take a name first. So an adopted shared enclave is killed only after it has listed its members once. A hung enclave whose daemon restarts therefore needs an operator, where a dedicated one does not.
+
+## One spare address
+
+Each step of a replacement is derived from the listeners that the enclave reports, so there is no file, and a restarted daemon continues.
+
+**Wrong guess: that the builds say which of a port's two enclaves remains.** Two cases keep both forever, and with them the spare address:
+
+- A hung enclave resumes after some of its members were replaced. Both have the layout's build, and each has voters.
+- An upgrade stops midway, and the next one names a third build. Neither has it, and a third enclave would be the machine's fifth.
+
+In both, one enclave is *retained*, and the other's members hand over to it with the usual margin. The one at the primary address wins, because its build is known to work. Stopping the voters first would be shorter, and would give up redundancy.
+
+A member is asked to leave only while its successor has a site. Otherwise a member that stops first could wait for the whole upgrade of another enclave. For the same reason a slot without a site gets none of the successors' memory, which would deadlock the port that has the spare address.
+
+## Slow members
+
+Four slow hosts raised the p50 to 156 ms while `status` said healthy.
+
+| option | why not |
+|---|---|
+| The signer's round trips | They are the cause itself, but `status` cannot ask the signer |
+| `TCP_INFO` | The kernel acknowledges for a starved process |
+| A member's lag in the log | The reports of a status are taken up to a second apart |
+| A member's own times to its peers | A throttled process sends and receives within one time slice, and sees nothing |
+| **The median of its peers' times** | chosen. It needs 12 probes per enclave, so hosts survey only 8 enclaves a second, and none without a signer |
