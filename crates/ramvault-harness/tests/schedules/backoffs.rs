@@ -6,6 +6,8 @@ use ramvault_codec::Geometry;
 use ramvault_harness::simulator::ReadValue::Written;
 use ramvault_harness::simulator::{MessageKind, NodeId, RuleId};
 
+use ramvault_protocol::Slot;
+
 use crate::script::*;
 
 /// Returns once slot 12 lacks `V2` in every sector, and the first replies to its catch-up are held.
@@ -141,4 +143,21 @@ fn the_death_of_a_proposer_that_was_often_preempted_pauses_the_array_for_under_a
     script.wait_until("the proposer seals", |cluster| cluster.get_status(proposer).is_sealed);
     script.kill(proposer);
     assert!(script.run_until(Duration::from_millis(600), |cluster| cluster.get_record(0).segment > segment));
+}
+
+#[test]
+fn a_read_does_not_wait_for_its_backoff_once_the_members_reconnect() {
+    for sector_count in [1, SECTOR_COUNT] {
+        let mut script = Script::start();
+        let writer = script.writer;
+        let outage = script.isolate(&[writer]);
+        let reads = Vec::from_iter((0..sector_count).map(|sector| script.begin_read(writer, sector)));
+        script.run_for(Duration::from_millis(2_500));
+        script.remove_rule(outage);
+        (0..SLOT_COUNT as u8).for_each(|slot| script.report_connection(writer, Slot(slot), true));
+        script.run_for(Duration::from_millis(10));
+        for read in reads {
+            assert_eq!(script.get_read_value(writer, read), Some(Written(V1)), "a batch of {sector_count}");
+        }
+    }
 }

@@ -40,18 +40,14 @@ pub struct VolumeConfig {
     pub max_open_line_reads: u32,
     /// Sectors in the read cache; 0 disables it.
     pub read_cache_sectors: usize,
-    /// Loads every sector in the background and keeps it, so that every update takes one round trip. Off
-    /// because the signer then needs memory for the whole volume, and reads all of it after each attach.
-    /// Turn it on if updates of cold sectors decide the latency (journal/hot-sectors.md).
+    /// Loads every sector in the background and keeps it, so that every update takes one round trip. It needs memory
+    /// for the whole volume, so the library decides it (journal/preload.md).
     pub keep_volume_in_memory: bool,
     /// The sectors of an eviction batch while the homes keep up, at most 64.
     pub write_back_batch_sectors: usize,
     pub write_routing: WriteRouting,
     /// `Automatic` writes directly while the open writes and updates have more sectors than this.
     pub direct_write_backlog: usize,
-    /// Whether all arrays are behind the same relays. A backlog is then the link's, and a sector that has a line
-    /// keeps it, because giving it up would send the sector twice (journal/relay.md).
-    pub arrays_share_connections: bool,
     #[serde(skip)]
     pub limits: Limits,
 }
@@ -73,7 +69,6 @@ impl Default for VolumeConfig {
             write_routing: WriteRouting::Automatic,
             // Enough to fill an entry for each of many homes, so that direct writes share their wakeups.
             direct_write_backlog: 2_048,
-            arrays_share_connections: false,
             limits: Limits::default(),
         }
     }

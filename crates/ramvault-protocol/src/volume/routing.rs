@@ -93,10 +93,9 @@ impl<C> VolumeState<C> {
     /// The routing rule. If the sector still has a line, the write goes there and then gives the line up.
     pub(super) fn should_bypass_cache(&self, id: OperationId) -> bool {
         let [target] = &self.scheduler[id].targets[..] else { return false };
-        let keeps_line = self.config.arrays_share_connections && self.sectors[target.entry].line.is_some();
         match self.config.write_routing {
             _ if self.corrupt_sectors.contains(SectorIndex(self.sectors[target.entry].sector)) => true,
-            WriteRouting::Automatic => !keeps_line && self.has_write_backlog(),
+            WriteRouting::Automatic => self.has_write_backlog(),
             WriteRouting::AlwaysCache => false,
             WriteRouting::AlwaysDirect => true,
         }

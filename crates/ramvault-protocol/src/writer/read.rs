@@ -311,6 +311,8 @@ impl ArrayWriter {
             self.ask_slots(&mut batch, unanswered.difference(asked));
         } else if batch.gather.request.sectors.len() <= SMALL_BATCH_SECTORS {
             self.ask_slots(&mut batch, unanswered);
+            // A member that answers again is asked at once, not after this backoff.
+            batch.overdue_slots = unanswered.iter().map(|slot| (slot, self.last_stamp)).collect();
         } else {
             self.mark_overdue(&mut batch, unanswered.intersection(asked));
         }

@@ -44,7 +44,6 @@ impl Schedule {
             write_back_batch_sectors: random.random_range(1..4),
             write_routing: *routings.choose(&mut random).unwrap(),
             direct_write_backlog: random.random_range(1..6),
-            arrays_share_connections: seed.is_multiple_of(4),
             keep_volume_in_memory: random.random_bool(0.2),
             limits: Limits {
                 entry_writes: *[1, 2, 64].choose(&mut random).unwrap(),

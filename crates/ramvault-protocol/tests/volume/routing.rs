@@ -76,22 +76,6 @@ fn a_sector_that_is_written_during_a_backlog_gives_up_its_line() {
 }
 
 #[test]
-fn behind_relays_a_backlog_sends_only_sectors_without_a_line_directly() {
-    let config =
-        VolumeConfig { direct_write_backlog: 10, arrays_share_connections: true, ..VolumeConfig::default() };
-    let mut world = World::new(64, 2, 1_024, config);
-    let signer = world.attach_signer();
-    world.commit_writes(signer, [40]);
-    for expected_counts in [(12, 1), (23, 2)] {
-        for sector in (0..10).chain([40, 41]) {
-            world.write(signer, sector);
-        }
-        world.run_all_arrays(signer);
-        assert_eq!((get_write_counts(&world, signer), world.get_used_line_count()), (expected_counts, 11));
-    }
-}
-
-#[test]
 fn the_overwrite_of_a_corrupt_sector_reaches_its_home_without_an_eviction() {
     let mut world = World::new(1, 1, 64, VolumeConfig::default());
     let signer = world.attach_signer();
