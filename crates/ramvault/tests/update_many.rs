@@ -95,7 +95,11 @@ fn a_failed_function_writes_nothing_and_unlocks_the_sectors() {
 #[test]
 fn a_deadline_ends_every_kind_of_call() {
     let cluster = TestVolume::start(8);
-    let options = Options { operation_timeout: Duration::from_secs(3600), ..Options::default() };
+    let options = Options {
+        operation_timeout: Duration::from_secs(3600),
+        keep_volume_if_it_fits: false,
+        ..Options::default()
+    };
     let volume =
         block_on(Volume::attach_with_options(&cluster.credential, &cluster.addresses, options)).unwrap();
     let version = volume.write(0, &[1]).wait().unwrap();

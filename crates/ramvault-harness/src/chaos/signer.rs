@@ -32,8 +32,13 @@ pub fn run_signer(credential: Credential, addresses: Addresses) -> Result<()> {
     let volume = Arc::new(OnceLock::new());
     let (attached_volume, attach_responses) = (volume.clone(), responses.clone());
     runtime.spawn(async move {
-        let options =
-            Options { read_cache_sectors, write_routing, keep_volume_in_memory, ..Options::default() };
+        let options = Options {
+            read_cache_sectors,
+            write_routing,
+            keep_volume_in_memory,
+            keep_volume_if_it_fits: false,
+            ..Options::default()
+        };
         loop {
             match Volume::attach_with_options(&credential, &addresses, options.clone()).await {
                 Ok(volume) => {

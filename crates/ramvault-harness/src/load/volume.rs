@@ -37,7 +37,7 @@ impl VolumeTarget {
     }
 
     /// Continues on a later attachment of the same volume, and still expects what this target wrote.
-    pub fn replace_volume(self, volume: Volume) -> Self {
+    pub fn replace_volume(&self, volume: Volume) -> Self {
         let recorder = self.0.recorder.record_reattach(volume.epoch());
         Self::with_verifier(volume, recorder, Arc::clone(&self.0.verifier))
     }

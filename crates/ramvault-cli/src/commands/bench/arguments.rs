@@ -50,7 +50,7 @@ pub struct Arguments {
     #[arg(long)]
     pub(super) json: bool,
 
-    /// Read and check every sector after the run
+    /// After the run, attach again, and read and check every sector from the members
     #[arg(long)]
     pub(super) verify: bool,
 
@@ -95,7 +95,7 @@ pub struct Arguments {
     #[arg(long, value_enum, default_value = "automatic", help_heading = "Signer")]
     write_routing: Routing,
 
-    /// Use a read cache of this size, or none for 0 [default: keep the whole volume if it fits, or else 49152]
+    /// Use a read cache of this size, or none for 0 [default: keep the whole volume if it fits; 49152 otherwise, and for --op read]
     #[arg(long, value_name = "N", help_heading = "Signer")]
     read_cache_sectors: Option<usize>,
 
@@ -162,7 +162,8 @@ impl Arguments {
         let mut options = Options::default();
         options.polling = self.polling.unwrap_or(options.polling);
         options.read_cache_sectors = self.read_cache_sectors.unwrap_or(options.read_cache_sectors);
-        options.keep_volume_if_it_fits = self.read_cache_sectors.is_none();
+        // Reads of a volume in memory would measure no member.
+        options.keep_volume_if_it_fits = self.read_cache_sectors.is_none() && self.op != OperationKind::Read;
         options.keep_volume_in_memory = self.keep_volume_in_memory;
         options.write_routing = match self.write_routing {
             Routing::Automatic => WriteRouting::Automatic,

@@ -13,7 +13,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use ramvault::block_on;
+use ramvault::{Options, block_on};
 use ramvault_harness::history::HistoryFile;
 use ramvault_harness::load::{
     HistoryRecorder, OperationKind, Verifier, VolumeTarget, Workload, get_process_cpu_time, run_load,
@@ -39,8 +39,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let history_file = arguments.history.as_deref().map(HistoryFile::open).transpose()?.map(Arc::new);
 
     let options = arguments.create_volume_options();
-    let attach_volume =
-        || block_on(arguments.attach.attach_after_check(&cluster, &credential, options.clone()));
+    let attach_with_options =
+        |options| block_on(arguments.attach.attach_after_check(&cluster, &credential, options));
+    let attach_volume = || attach_with_options(options.clone());
     // Allocating it after the attach would let the signer warm up before the first second.
     let verifier = Arc::new(Verifier::new(credential.capacity(), rand::random()));
     let attach_start = Instant::now();
@@ -52,12 +53,27 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
     let target = VolumeTarget::with_verifier(volume, recorder, verifier);
     let target = preparation::prepare_volume(target, attach_volume, &credential, &arguments, &workload)?;
+    let has_migration = migration.is_some();
     let (mut report, fault_result) =
         measure_load(&arguments, &cluster, &target, &workload, fault, migration)?;
     report.attach_to_first_commit_ms = attach_to_first_commit.map(|time| 1e3 * time.as_secs_f64());
-    let verification_result = if arguments.verify { verify_volume(&target, &mut report) } else { Ok(()) };
+    // The signer would answer from its memory. A migration's target has loaded what it has from its members.
+    let successor = match arguments.verify && !has_migration && target.permanent_error().is_none() {
+        true => {
+            block_on(target.volume().close())?;
+            let volume = attach_with_options(Options {
+                read_cache_sectors: 0,
+                keep_volume_in_memory: false,
+                ..options.clone()
+            });
+            Some(preparation::replace_signer(&target, volume?, &credential, &arguments, &workload)?)
+        }
+        false => None,
+    };
+    let checker = successor.as_ref().unwrap_or(&target);
+    let verification_result = if arguments.verify { verify_volume(checker, &mut report) } else { Ok(()) };
     let balance_result = if workload.has_kind(OperationKind::Transfer) {
-        check_balances(&target, &mut report)
+        check_balances(checker, &mut report)
     } else {
         Ok(())
     };
@@ -69,7 +85,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(error) = target.first_error() {
         eprintln!("warning: {} operations failed; the first: {error}", report.load.error_count);
     }
-    if let Some(mismatch) = target.first_mismatch() {
+    if let Some(mismatch) = target.first_mismatch().or(checker.first_mismatch()) {
         bail!("{} wrong answers; the first: {mismatch}", report.load.mismatch_count);
     }
     history_result?;
@@ -77,7 +93,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         bail!("the run ended early: {error}");
     }
     // Otherwise the next run would begin with this one's write-back.
-    block_on(target.volume().close())?;
+    block_on(checker.volume().close())?;
     fault_result.and(verification_result).and(balance_result)
 }
 
