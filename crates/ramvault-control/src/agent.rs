@@ -119,6 +119,12 @@ impl HostAgent {
         returns.filter_map(|&(id, _)| Some(self.find_location(id)?.address)).collect()
     }
 
+    /// Returns the slots whose stage should be fresh in the next `run_round`, because it would cancel them.
+    pub fn list_pending_cancellations(&self, now: Timestamp) -> Vec<SlotId> {
+        let orders = self.select_orders(now).into_iter().flat_map(|orders| &orders.standbys);
+        orders.filter(|(_, order)| *order == StandbyOrder::Cancel).map(|&(id, _)| id).collect()
+    }
+
     /// Updates the activations. `open_addresses` are those of `list_return_addresses` that accept connections.
     pub fn run_round(
         &mut self,

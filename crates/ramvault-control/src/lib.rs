@@ -18,7 +18,7 @@ pub use controller::Controller;
 pub use messages::{
     FillProgress, Orders, Report, SlotActivity, Stage, StallReport, StandbyOrder, SurveyAnswer,
 };
-pub use plan::{ArrayPlan, Group, Location, Plan, SlotId, select_controllers};
+pub use plan::{ArrayPlan, CONTROLLER_COUNT, Group, Location, Plan, SlotId, select_controllers};
 
 /// A report or an order counts for this long. It covers a round and the round trip of a slow link.
 pub const MESSAGE_LIFETIME: Duration = Duration::from_secs(3);

@@ -103,7 +103,7 @@ pub struct StallReport {
 }
 
 impl StallReport {
-    pub fn from_member(status: &MemberStatus) -> Option<Self> {
+    pub fn from_status(status: &MemberStatus) -> Option<Self> {
         let slots = status.stalled_slots;
         (!slots.is_empty()).then_some(Self { segment: status.record.segment.0, slots })
     }

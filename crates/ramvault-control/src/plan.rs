@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-const CONTROLLER_COUNT: usize = 5;
+pub const CONTROLLER_COUNT: usize = 5;
 /// A death is noticed at most this fraction of the grace period late, within `ROUND_INTERVALS`.
 const ROUNDS_PER_GRACE_PERIOD: u32 = 30;
 const ROUND_INTERVALS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{FORMAT_VERSION, FormatHeader, write_atomically};
 
-const MAX_HOST_COUNT: usize = 1024;
+pub(crate) const MAX_HOST_COUNT: usize = 1024;
 const MAX_NAME_BYTES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

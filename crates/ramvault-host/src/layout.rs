@@ -2,6 +2,7 @@
 
 mod groups;
 mod selection;
+mod standbys;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,25 +11,12 @@ use std::net::{IpAddr, SocketAddr};
 use anyhow::{Result, ensure};
 use ramvault::Addresses;
 use ramvault_channel::ReleaseCertificate;
+pub use ramvault_control::SlotId;
 use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemoryPlan, PrefillKind};
 use ramvault_transport::Address;
 pub(crate) use selection::ReportedLayouts;
 use serde::{Deserialize, Serialize};
-
-use crate::{StandbyLayout, StandbyPolicy};
-
-/// Home arrays are numbered from 0. The cache array is last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SlotId {
-    pub array: usize,
-    pub slot: u8,
-}
-
-impl fmt::Display for SlotId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "array {} slot {}", self.array, self.slot)
-    }
-}
+pub use standbys::{StandbyLayout, StandbyPolicy};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

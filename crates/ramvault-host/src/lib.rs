@@ -24,7 +24,6 @@ mod machines;
 mod placement;
 mod probe;
 mod reservations;
-mod standby;
 mod status;
 mod supervisor;
 mod system;
@@ -43,11 +42,10 @@ pub use deployment::{Deployment, HostConfig};
 pub use directory::ClusterDirectory;
 pub use host::Host;
 pub use keys::KeyKind;
-pub use layout::{ArrayLayout, ArrayRole, Layout, MemberLayout, SlotId};
+pub use layout::{ArrayLayout, ArrayRole, Layout, MemberLayout, SlotId, StandbyLayout, StandbyPolicy};
 pub use local::{LOCAL_HOST_NAME, LocalCluster, LocalPreparation, prepare_local_directory};
 pub use logging::{close_log, initialize_logging};
 pub use placement::DEFAULT_ENCLAVE_LIMIT;
-pub use standby::{StandbyLayout, StandbyPolicy};
 pub use status::{
     ArrayState, ArrayStatus, ClusterStatus, HostStatus, LifecycleState, LifecycleStatus, MemberReport,
     MemberState, SlotHosts, SlotStatus, StandbyStatus,

@@ -267,10 +267,7 @@ impl ControlChannel {
         self.receive_json_up_to(MAX_MESSAGE_BYTES)
     }
 
-    pub(super) fn receive_json_up_to<T: DeserializeOwned>(
-        &mut self,
-        max_bytes: usize,
-    ) -> Result<T, ChannelError> {
+    pub fn receive_json_up_to<T: DeserializeOwned>(&mut self, max_bytes: usize) -> Result<T, ChannelError> {
         Ok(serde_json::from_slice(&self.receive_bytes_up_to(max_bytes)?)?)
     }
 }

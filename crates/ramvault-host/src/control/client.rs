@@ -31,20 +31,28 @@ pub(crate) struct HostClient {
 
 impl HostClient {
     pub fn send_request<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        self.run_exchange(request, receive_response)
+        self.run_exchange(request, |mut channel| receive_response(&mut channel))
+    }
+
+    /// Returns the channel for the reports of `own_name`.
+    pub fn open_session(&self, own_name: &str) -> Result<ControlChannel> {
+        self.run_exchange(Request::OpenSession { host_name: own_name.to_owned() }, |mut channel| {
+            channel.reset_timeout(HANDSHAKE_TIMEOUT);
+            receive_response::<()>(&mut channel).map(|()| channel)
+        })
     }
 
     pub fn upload_build(&self, mut executable: impl Read + Seek) -> Result<()> {
-        self.run_exchange(Request::InstallBuild, |channel| {
+        self.run_exchange(Request::InstallBuild, |mut channel| {
             executable.rewind()?;
-            channel.send_stream(&mut executable).map_err(|error| find_refusal(channel, error))?;
-            receive_response(channel)
+            channel.send_stream(&mut executable).map_err(|error| find_refusal(&mut channel, error))?;
+            receive_response(&mut channel)
         })
     }
 
     pub fn download_build(&self, measurement: Measurement, directory: &ClusterDirectory) -> Result<()> {
-        let staged = self.run_exchange(Request::GetBuild { measurement }, |channel| {
-            receive_response::<()>(channel)?;
+        let staged = self.run_exchange(Request::GetBuild { measurement }, |mut channel| {
+            receive_response::<()>(&mut channel)?;
             channel
                 .receive_stream(|source| directory.stage_executable(source))??
                 .check_measurement(measurement)
@@ -56,7 +64,7 @@ impl HostClient {
     fn run_exchange<T>(
         &self,
         request: Request,
-        mut finish: impl FnMut(&mut ControlChannel) -> Result<T>,
+        mut finish: impl FnMut(ControlChannel) -> Result<T>,
     ) -> Result<T> {
         let access = request.get_access();
         let envelope = Envelope { host_name: self.host.name.clone(), volume_id: self.volume_id, request };
@@ -66,7 +74,7 @@ impl HostClient {
                 let connection = self.connect_to_any(addresses.clone(), ticket_count > 0)?;
                 let result = connection
                     .send_envelope(&envelope, &self.keyring, access, REQUEST_TIMEOUT)
-                    .and_then(|mut channel| finish(&mut channel));
+                    .and_then(&mut finish);
                 match result.as_ref().map_err(anyhow::Error::downcast_ref) {
                     Err(Some(ChannelError::Evicted)) if ticket_count < MAX_TICKET_COUNT => ticket_count += 1,
                     _ => return result,

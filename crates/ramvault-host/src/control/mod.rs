@@ -53,8 +53,10 @@ pub(crate) enum Request {
     GetRecentStatus,
     /// `Vec<SlotStatus>`, without waiting for the enclaves of `silent_slots`.
     GetSlotStatuses { silent_slots: Vec<SlotId> },
-    /// `Heartbeat`.
+    /// `Report`.
     GetHeartbeat,
+    /// `()`. The connection then carries the reports of `host_name`, and the receiver's orders.
+    OpenSession { host_name: String },
     /// `BTreeSet<Occupant>`: what else a reboot of the host's machine would end.
     ListOtherOccupants,
     /// `Vec<(usize, PeerAnswer)>`, by array: what the members in `slots` tell this host's members.
@@ -115,9 +117,11 @@ impl Request {
             | Self::GetSlotStatuses { .. }
             | Self::ListOtherOccupants
             | Self::GetRecentStatus => Access::Read,
-            Self::HasBuild { .. } | Self::GetBuild { .. } | Self::GetVotes | Self::GetHeartbeat => {
-                Access::Peer
-            }
+            Self::HasBuild { .. }
+            | Self::GetBuild { .. }
+            | Self::GetVotes
+            | Self::GetHeartbeat
+            | Self::OpenSession { .. } => Access::Peer,
             _ => Access::Change,
         }
     }

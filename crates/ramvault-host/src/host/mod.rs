@@ -19,6 +19,7 @@ use listen_address::{choose_listen_address, save_listen_ip};
 use listener::accept_connections;
 use lock::HostLock;
 use metrics_server::MetricsServer;
+use ramvault_control::CONTROLLER_COUNT;
 use service::Service;
 
 use crate::control::Keyring;
@@ -114,11 +115,22 @@ impl Host {
             service.retry_drain_check();
             service.expire_drained_peers();
         })?;
-        host.spawn_task("standbys", |service, is_stopping| {
-            while !is_stopping.load(Ordering::Relaxed) {
-                thread::park_timeout(service.watch_slots().saturating_duration_since(Instant::now()));
-            }
+        host.spawn_task("agent", |service, is_stopping| {
+            service.register_agent_thread();
+            run_rounds(is_stopping, || service.run_agent_round());
         })?;
+        if !host.service.is_local() {
+            host.spawn_task("reports", |service, is_stopping| {
+                set_nice_offset(STATUS_NICE_OFFSET);
+                run_rounds(is_stopping, || service.run_report_round());
+            })?;
+            for index in 0..CONTROLLER_COUNT {
+                host.spawn_task("session", move |service, is_stopping| {
+                    set_nice_offset(STATUS_NICE_OFFSET);
+                    service.run_sessions(index, is_stopping);
+                })?;
+            }
+        }
         let directory = directory.clone();
         host.spawn_periodic_task("builds", BUILD_CHECK_INTERVAL, move |service| {
             if !build_recovery::recover_builds(service, &directory) {
@@ -167,6 +179,13 @@ impl Host {
                 }
             }
         })
+    }
+}
+
+/// `run_round` returns when the next is due.
+fn run_rounds(is_stopping: &AtomicBool, run_round: impl Fn() -> Instant) {
+    while !is_stopping.load(Ordering::Relaxed) {
+        thread::park_timeout(run_round().saturating_duration_since(Instant::now()));
     }
 }
 

@@ -4,10 +4,12 @@ mod creation;
 mod drain;
 mod drained_peers;
 mod erased_volumes;
+mod healing;
 mod health;
 mod maintenance;
+mod replaced_members;
 mod reservation;
-mod standby;
+mod sessions;
 mod synchronization;
 #[cfg(test)]
 mod tests;
@@ -53,7 +55,8 @@ pub(super) struct Service {
     /// Where the host and its enclaves listen.
     ip: IpAddr,
     reservation: reservation::MemoryReservation,
-    standbys: standby::Standbys,
+    healing: healing::Healing,
+    sessions: Arc<sessions::Sessions>,
     layout: Mutex<Option<Arc<Layout>>>,
     /// Saving `layout` has failed, and is retried.
     is_layout_unsaved: AtomicBool,
@@ -93,7 +96,8 @@ impl Service {
             deployment,
             health: Default::default(),
             reservation: Default::default(),
-            standbys: Default::default(),
+            healing: Default::default(),
+            sessions: sessions::Sessions::new(),
             layout: Mutex::default(),
             is_layout_unsaved: AtomicBool::new(false),
             is_layout_unconfirmed: AtomicBool::new(false),
@@ -114,6 +118,10 @@ impl Service {
 
     pub fn get_layout(&self) -> Option<Arc<Layout>> {
         self.layout.lock().clone()
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.deployment.local
     }
 
     pub fn wait_for_exit_request(&self) {
@@ -145,7 +153,8 @@ impl Service {
             tracing::info!(request = envelope.request.get_name(), requester, key, peer, "control request");
         }
         channel.reset_timeout(REQUEST_TIMEOUT);
-        if envelope.request.get_access() != Access::Read && !matches!(envelope.request, Request::GetHeartbeat)
+        if envelope.request.get_access() != Access::Read
+            && !matches!(envelope.request, Request::GetHeartbeat | Request::OpenSession { .. })
         {
             // The enclaves that this thread starts must not inherit the listener's priority.
             set_nice_offset(0);
@@ -156,6 +165,10 @@ impl Service {
         }
         let is_erasure = matches!(envelope.request, Request::EraseVolume);
         let is_restart = matches!(envelope.request, Request::Change(ChangeRequest::Restart));
+        let session_host = match &envelope.request {
+            Request::OpenSession { host_name } => Some(host_name.clone()),
+            _ => None,
+        };
         let result = self
             .handle_request(&caller, envelope, upload, &mut download)
             .map_err(|error| format!("{error:#}"));
@@ -163,6 +176,9 @@ impl Service {
             tracing::warn!(error, requester, key, peer, "control request refused");
         }
         let sent = channel.send_json(&result);
+        if let Some(host_name) = session_host.filter(|_| result.is_ok() && sent.is_ok()) {
+            return Ok(self.sessions.accept_session(host_name, channel)?);
+        }
         if is_erasure && result.is_ok() && self.deployment.local {
             self.exit_request.set(()).ok();
         }
@@ -197,6 +213,7 @@ impl Service {
                 | Request::GetRecentStatus
                 | Request::GetSlotStatuses { .. }
                 | Request::GetHeartbeat
+                | Request::OpenSession { .. }
                 | Request::ListOtherOccupants
                 | Request::Change(ChangeRequest::AnnounceReboot { .. } | ChangeRequest::RecordMigration)
                 | Request::Change(
@@ -221,7 +238,8 @@ impl Service {
             Request::ListOtherOccupants => to_value(self.list_other_occupants()?),
             Request::GetRecentStatus => to_value(self.get_recent_report()),
             Request::GetSlotStatuses { silent_slots } => to_value(self.get_slot_statuses(&silent_slots)),
-            Request::GetHeartbeat => to_value(self.create_heartbeat()),
+            Request::GetHeartbeat => to_value(self.create_activity_report()),
+            Request::OpenSession { .. } => to_value(self.sessions.check_capacity()?),
             Request::SurveyMembers { slots } => to_value(self.survey_members(&slots)),
             Request::ProbePeer { peer_name, ports } => to_value(self.probe_peer(&peer_name, &ports)?),
             Request::OpenProbePorts { check_id, count } => to_value(self.open_probe_ports(check_id, count)?),
@@ -311,7 +329,7 @@ impl Service {
         }
         volume_id.into_iter().for_each(|id| self.erased_volumes.lock().record_erasure(id));
         // A failed disk must not keep the shards alive, so its error is reported last.
-        let mut removal_result = self.clear_activations();
+        let mut removal_result = self.clear_plan();
         // Another directory may have been moved to this host's path.
         let state_path = self.directory.get_host_state_path(&self.config.name);
         if load_json::<Layout>(&state_path).ok().is_none_or(|saved| array_ids.contains(&saved.volume_id)) {

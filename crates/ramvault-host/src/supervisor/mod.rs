@@ -51,7 +51,6 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use ramvault_channel::{Measurement, MinReleaseOrder, ReleaseCertificate};
 pub(crate) use recovery::VoterChallenge;
 pub(crate) use repair_budget::RepairShare;
-pub(crate) use replaced_members::HungEnclave;
 use slot::{Intent, SlotState};
 use table::SlotTable;
 use tasks::Shared;

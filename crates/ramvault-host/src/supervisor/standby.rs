@@ -5,13 +5,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use ramvault_control::{FillProgress, SlotActivity, Stage, StallReport};
 use ramvault_enclave::control::EnclaveStatus;
-use ramvault_protocol::{ArrayId, PrefillStage, Role};
+use ramvault_protocol::ArrayId;
 
 use super::replaced_members::may_kill_after_swap;
 use super::slot::SlotState;
 use super::{HostedMember, RepairShare, Supervisor};
-use crate::standby::{FillProgress, SlotActivity, Stage, StallReport};
 use crate::system::{PortLock, check_descriptor_limit};
 use crate::{Layout, PortReservation, SlotId};
 
@@ -52,14 +52,7 @@ impl StandbyPorts {
 }
 
 fn get_stage(status: &EnclaveStatus, read_quorum: usize) -> Stage {
-    let connected_count = status.peers.connected.len();
-    match (status.member.role, status.member.prefill) {
-        (Role::Voter, _) => Stage::Voter,
-        (Role::Refilling, _) => Stage::Refilling,
-        _ if connected_count < read_quorum || status.member.is_domain_full => Stage::Stalled,
-        (_, Some(prefill)) if prefill.stage >= PrefillStage::Ready => Stage::Ready,
-        _ => Stage::Filling,
-    }
+    Stage::from_status(&status.member, status.peers.connected.len() >= read_quorum)
 }
 
 /// See [`SlotActivity::responsive_stage`].
@@ -154,7 +147,9 @@ impl Supervisor {
                     Some(member) => member.get_fill_progress(),
                     None => Some(FillProgress { range_count: 0, is_waiting: true }),
                 },
-                stall_report: member.and_then(|member| member.read_last_status(StallReport::from_status)?),
+                stall_report: member.and_then(|member| {
+                    member.read_last_status(|status| StallReport::from_status(&status.member))?
+                }),
             })
         };
         table.slots.values().filter_map(describe_slot).collect()

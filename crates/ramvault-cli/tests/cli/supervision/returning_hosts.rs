@@ -328,15 +328,13 @@ fn a_reinstalled_host_downloads_the_layout_over_a_slow_link() {
     cluster.wait_until_healthy();
 }
 
-/// See journal/bugs/distant-hosts-do-not-heal.md.
 #[test]
-#[should_panic(expected = "timed out waiting until a standby has the slot")]
-fn a_dead_host_heals_although_each_heartbeat_takes_over_a_second() {
+fn a_dead_host_heals_although_each_connection_takes_over_a_second() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
     let links = Vec::from_iter(
         hosts.iter().map(|host| (host.address.address(), start_slow_link(host.address.address()))),
     );
-    for host in &hosts[..6] {
+    for host in &mut hosts[..6] {
         let path = host.directory().get_deployment_path();
         let mut text = fs::read_to_string(&path).unwrap();
         for (address, link) in links.iter().filter(|(address, _)| *address != host.address.address()) {
@@ -344,6 +342,9 @@ fn a_dead_host_heals_although_each_heartbeat_takes_over_a_second() {
         }
         fs::write(path.with_extension("new"), text).unwrap();
         fs::rename(path.with_extension("new"), path).unwrap();
+        // Its sessions would otherwise keep their direct links.
+        host.kill_daemon();
+        host.start();
     }
     hosts[6].kill();
     wait_with_timeout("a standby has the slot", Duration::from_secs(20), || {

@@ -105,7 +105,7 @@ impl Simulation {
                 join_segment: stage
                     .is_member()
                     .then(|| status.record.slots[usize::from(id.slot)].join_segment.0),
-                stall_report: StallReport::from_member(&status),
+                stall_report: StallReport::from_status(&status),
                 fill_progress: (stage == Stage::Filling).then_some(progress),
                 ..SlotActivity::new(id, port, stage)
             }

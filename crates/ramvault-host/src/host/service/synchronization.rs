@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use ramvault_control::Report;
 
 use super::Service;
 use super::creation::Creation;
@@ -14,8 +15,7 @@ use crate::agreement::Acceptor;
 use crate::control::{HostClient, REQUEST_TIMEOUT, Request, query_hosts};
 use crate::files::save_json_with_checksum;
 use crate::layout::ReportedLayouts;
-use crate::standby::Heartbeat;
-use crate::{Deployment, Layout};
+use crate::{Deployment, HostConfig, Layout};
 
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Hosts asked per round, so that the cost of a round does not grow with the cluster.
@@ -55,7 +55,6 @@ impl Service {
         self.is_layout_unconfirmed.store(newest.is_some(), Relaxed);
         self.resume_drain()?;
         self.load_drained_peers();
-        self.load_activations();
         newest.into_iter().for_each(|layout| self.apply_layout(layout));
         drop(guard);
         self.recover_votes();
@@ -101,13 +100,24 @@ impl Service {
         }
     }
 
-    /// Returns a client for each other host. It reads `hosts.toml` again, so that a new host needs no restart here.
-    pub fn create_peer_clients(&self) -> Vec<HostClient> {
-        let deployment = Deployment::load(&self.directory.get_deployment_path())
-            .unwrap_or_else(|_| self.deployment.clone());
+    /// Reads `hosts.toml` again, so that a new host needs no restart here.
+    pub(super) fn load_deployment(&self) -> Deployment {
+        Deployment::load(&self.directory.get_deployment_path()).unwrap_or_else(|_| self.deployment.clone())
+    }
+
+    pub(super) fn create_client(&self, host: &HostConfig) -> HostClient {
         let volume_id = self.get_layout().map(|layout| layout.volume_id);
-        let peers = deployment.hosts.into_iter().filter(|host| host.name != self.config.name);
-        peers.map(|host| HostClient { host, keyring: self.keyring.clone(), volume_id }).collect()
+        HostClient { host: host.clone(), keyring: self.keyring.clone(), volume_id }
+    }
+
+    /// Returns a client for each other host.
+    pub fn create_peer_clients(&self) -> Vec<HostClient> {
+        let hosts = self.load_deployment().hosts;
+        hosts
+            .iter()
+            .filter(|host| host.name != self.config.name)
+            .map(|host| self.create_client(host))
+            .collect()
     }
 
     /// Takes a layout from an operator's command. The caller holds `change_lock`.
@@ -149,7 +159,7 @@ impl Service {
         self.check_drain(&layout);
         self.acceptor.lock().advance_generation(layout.generation);
         *self.creation.lock() = Creation::default();
-        self.apply_activations(&layout);
+        self.apply_plan(&layout);
         self.reserve_memory(&layout);
         tracing::info!(generation = layout.generation, "layout applied");
         *self.layout.lock() = Some(layout);
@@ -213,7 +223,7 @@ impl Service {
         false
     }
 
-    /// Asks the next `peer_count` hosts.
+    /// Asks the next `peer_count` hosts. One of them is a controller that claims a newer layout, if any does.
     fn fetch_newer_layout(
         &self,
         current: Option<&Layout>,
@@ -224,6 +234,11 @@ impl Service {
         let first_index =
             self.next_peer_index.fetch_add(PEERS_PER_ROUND, Relaxed).checked_rem(clients.len())?;
         clients.rotate_left(first_index);
+        let now = self.sessions.get_time();
+        let source = self.read_agent(|agent| agent.find_newer_plan_source(now).map(str::to_owned));
+        if let Some(index) = clients.iter().position(|client| Some(&client.host.name) == source.as_ref()) {
+            clients.swap(0, index);
+        }
         clients.truncate(peer_count);
         self.query_newer_layout(current, clients, timeout).0
     }
@@ -285,7 +300,7 @@ impl Service {
         let results = query_hosts(clients, PEER_TIMEOUT, |client| {
             Ok((client.host.name.clone(), client.send_request(Request::GetHeartbeat)?))
         });
-        let heartbeats: BTreeMap<String, Heartbeat> = results.into_iter().flatten().collect();
+        let heartbeats: BTreeMap<String, Report> = results.into_iter().flatten().collect();
         slots.extend(array.standbys.iter().filter_map(|standby| {
             let mut activities = heartbeats.get(&standby.host)?.slots.iter();
             let occupant = activities.find(|slot| slot.port == standby.address.port())?;

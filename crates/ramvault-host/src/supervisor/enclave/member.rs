@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use ramvault_channel::{Evidence, MinReleaseOrder};
+use ramvault_control::FillProgress;
 use ramvault_enclave::control::{EnclaveStatus, MemberRequest, Request};
 use ramvault_protocol::{ArrayId, NodeKey, RecoverOrder, Role, SlotSet};
 
@@ -14,7 +15,6 @@ use super::assignment::AssignmentPlan;
 use super::connection::RequestKind;
 use super::{Enclave, Proof, State};
 use crate::SlotId;
-use crate::standby::FillProgress;
 use crate::supervisor::leave_rule::create_cancellation;
 use crate::supervisor::repair_budget::RefillProgress;
 

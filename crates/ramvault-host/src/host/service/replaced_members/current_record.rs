@@ -8,7 +8,7 @@ use crate::{MemberState, SlotId, SlotStatus};
 ///
 /// A later record needs promises from most members, so it cannot exist while most are unsealed in this segment.
 /// The slot's member must be unsealed too, because it may otherwise be handing over.
-pub(crate) fn find_current_occupancy(statuses: &[SlotStatus], id: SlotId, slot_count: usize) -> Option<u64> {
+pub(super) fn find_current_occupancy(statuses: &[SlotStatus], id: SlotId, slot_count: usize) -> Option<u64> {
     let unsealed = statuses.iter().filter(|status| {
         status.array == id.array
             && status.has_answered()

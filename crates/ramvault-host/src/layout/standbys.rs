@@ -3,33 +3,17 @@
 //! The layout reserves each standby like one more member of its array, and any one slot of that array may use it.
 //! So every combination of them is within the limits of domains, memory and ports, and healing needs no new layout.
 
-mod current_record;
-mod stalled_fills;
-mod stalled_members;
-mod watch;
-
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-pub(crate) use current_record::find_current_occupancy;
+pub use ramvault_control::Location as StandbyLayout;
+use ramvault_control::{ArrayPlan, Group, Location, Plan, select_controllers};
 use ramvault_protocol::MemoryPlan;
 use serde::{Deserialize, Serialize};
-pub(crate) use stalled_fills::{FillProgress, StalledFills};
-pub(crate) use stalled_members::{StallReport, StalledMembers};
-pub(crate) use watch::{Activation, ActivationState, Activations, Round, Watch};
 
-use crate::{ArrayLayout, Layout, SlotId};
-
-/// A host that was drained may be silent for this many grace periods, so that its machine can reboot.
-const REBOOT_GRACE_PERIOD_COUNT: u32 = 20;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StandbyLayout {
-    pub host: String,
-    /// The advertised address.
-    pub address: SocketAddr,
-}
+use crate::{ArrayLayout, Deployment, Layout, MemberLayout};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -69,69 +53,6 @@ impl StandbyPolicy {
     pub(crate) fn get_grace_period(&self) -> Duration {
         Duration::from_secs(self.grace_seconds.into())
     }
-
-    fn get_reboot_timeout(&self) -> Duration {
-        self.get_grace_period() * REBOOT_GRACE_PERIOD_COUNT
-    }
-}
-
-/// What a host runs. Unlike a status report, it wakes no member.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Heartbeat {
-    pub is_drained: bool,
-    pub slots: Vec<SlotActivity>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct SlotActivity {
-    pub id: SlotId,
-    pub port: u16,
-    pub stage: Stage,
-    /// Set while an enclave of the slot is unresponsive: the stage without it, and without a successor that could
-    /// not get its port. Healing goes by this. Only `stage` shows whether a member may still exist.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub responsive_stage: Option<Stage>,
-    /// The occupancy, if the enclave has reported that it is a member.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub join_segment: Option<u64>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stall_report: Option<StallReport>,
-    /// Set while the slot's enclave lacks ranges.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub fill_progress: Option<FillProgress>,
-    /// That of the enclave's record.
-    #[serde(default)]
-    pub min_release: ramvault_protocol::Release,
-}
-
-/// How far a slot's enclave has come, by its last status.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Stage {
-    /// No enclave can start, or one that is no member reaches too few members to fill.
-    Stalled,
-    /// Also while the slot waits for its turn to start.
-    Filling,
-    /// Filled, and waits for the member of its slot to leave or fall silent.
-    Ready,
-    Refilling,
-    Voter,
-}
-
-impl Stage {
-    /// Returns whether a record lists the enclave.
-    pub fn is_member(self) -> bool {
-        self >= Self::Refilling
-    }
-}
-
-impl Heartbeat {
-    pub fn exclude_unresponsive_enclaves(&mut self) {
-        self.slots.iter_mut().for_each(|slot| slot.stage = slot.responsive_stage.unwrap_or(slot.stage));
-    }
-
-    pub fn find_slot(&self, id: SlotId) -> Option<&SlotActivity> {
-        self.slots.iter().find(|slot| slot.id == id)
-    }
 }
 
 impl ArrayLayout {
@@ -143,6 +64,34 @@ impl ArrayLayout {
 }
 
 impl Layout {
+    /// `deployment` gives the failure domains over which the controllers are spread.
+    pub(crate) fn create_plan(&self, deployment: &Deployment) -> Plan {
+        let convert_member =
+            |member: &MemberLayout| Location { host: member.host.clone(), address: member.address };
+        let create_group = |indexes: Vec<usize>| {
+            let arrays = indexes.iter().map(|&index| &self.arrays[index]);
+            let widest = arrays.max_by_key(|array| array.members.len()).expect("a group has an array");
+            let describe_array =
+                |index: usize| ArrayPlan { index, slot_count: self.arrays[index].members.len() };
+            Group {
+                arrays: indexes.into_iter().map(describe_array).collect(),
+                slots: widest.members.iter().map(convert_member).collect(),
+                standbys: widest.standbys.clone(),
+            }
+        };
+        let groups = Vec::from_iter(self.list_groups().into_iter().map(create_group));
+        let domains = BTreeMap::from_iter(
+            deployment.hosts.iter().map(|host| (host.name.as_str(), host.domain.as_str())),
+        );
+        let controllers = select_controllers(&groups, |host| domains.get(host).copied());
+        Plan {
+            generation: self.generation,
+            grace_period: self.standby_policy.get_grace_period(),
+            groups,
+            controllers,
+        }
+    }
+
     /// Returns each standby with the index of its array.
     pub fn iter_standbys(&self) -> impl Iterator<Item = (usize, &StandbyLayout)> {
         let arrays = self.arrays.iter().enumerate();

@@ -1,0 +1,241 @@
+//! The lasting connections between each host and the controllers, and this host's own [`Controller`].
+//!
+//! Once per round a host sends its report, or `None` if that is unchanged, and gets its orders in reply.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use ramvault_control::{CONTROLLER_COUNT, Controller, Orders, Plan, Report};
+use ramvault_protocol::{ArrayId, Timestamp};
+
+use super::Service;
+use super::healing::IDLE_ROUND_INTERVAL;
+use crate::SlotId;
+use crate::control::{ControlChannel, generate_random_id};
+use crate::deployment::MAX_HOST_COUNT;
+
+/// Either side closes a session that is silent for this long.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
+const RECONNECT_DELAYS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
+/// A host's new session may arrive before its last one has timed out.
+const MAX_SESSION_COUNT: usize = 2 * MAX_HOST_COUNT;
+/// Fits about 20,000 slots.
+const MAX_MESSAGE_BYTES: usize = 4 << 20;
+
+/// What the threads of the sessions share.
+pub(super) struct Sessions {
+    start_time: Instant,
+    volume: Mutex<Option<VolumeController>>,
+    /// This host's last report, and the number of its round.
+    report: Mutex<(u64, Arc<Report>)>,
+    /// The threads that wait for the next report, by their index in `Plan::controllers`.
+    senders: Mutex<[Option<Thread>; CONTROLLER_COUNT]>,
+    /// The thread that waits for new orders.
+    agent_thread: Mutex<Option<Thread>>,
+    /// Each thread that serves a session has a clone.
+    session_permit: Arc<()>,
+}
+
+struct VolumeController {
+    volume_id: ArrayId,
+    plan: Arc<Plan>,
+    controller: Controller,
+    /// By host, its newest session.
+    session_ids: BTreeMap<String, u64>,
+}
+
+impl Sessions {
+    pub fn new() -> Arc<Self> {
+        let (volume, report, senders, agent_thread, session_permit) = Default::default();
+        Arc::new(Self { start_time: Instant::now(), volume, report, senders, agent_thread, session_permit })
+    }
+
+    /// The clock of the agent and the controller.
+    pub fn get_time(&self) -> Timestamp {
+        self.start_time.elapsed()
+    }
+
+    pub fn set_plan(&self, volume_id: ArrayId, plan: Arc<Plan>) {
+        let create_controller = || {
+            let (controller, session_ids) = (Controller::new(plan.clone()), BTreeMap::new());
+            VolumeController { volume_id, plan: plan.clone(), controller, session_ids }
+        };
+        let mut guard = self.volume.lock();
+        let volume = guard.get_or_insert_with(create_controller);
+        volume.controller.set_plan(plan.clone());
+        volume.plan = plan;
+    }
+
+    /// Each session ends at its next message.
+    pub fn clear_plan(&self) {
+        *self.volume.lock() = None;
+    }
+
+    pub fn expect_reboot(&self, slots: impl Iterator<Item = SlotId>) {
+        if let Some(volume) = self.volume.lock().as_mut() {
+            volume.controller.expect_reboot(self.get_time(), slots);
+        }
+    }
+
+    fn find_controller(&self, index: usize) -> Option<(ArrayId, String)> {
+        let guard = self.volume.lock();
+        guard
+            .as_ref()
+            .and_then(|volume| Some((volume.volume_id, volume.plan.controllers.get(index)?.clone())))
+    }
+
+    pub fn check_capacity(&self) -> Result<()> {
+        ensure!(self.volume.lock().is_some(), "the host has no volume");
+        ensure!(
+            Arc::strong_count(&self.session_permit) <= MAX_SESSION_COUNT,
+            "the host already has {MAX_SESSION_COUNT} sessions"
+        );
+        Ok(())
+    }
+
+    /// Serves `host` on a thread of its own, so that the session takes none of the control port's connections.
+    pub fn accept_session(self: &Arc<Self>, host: String, channel: ControlChannel) -> std::io::Result<()> {
+        let (sessions, permit, session_id) =
+            (self.clone(), self.session_permit.clone(), generate_random_id());
+        self.volume
+            .lock()
+            .iter_mut()
+            .for_each(|volume| _ = volume.session_ids.insert(host.clone(), session_id));
+        let serve_session = move || {
+            let _permit = permit;
+            sessions.answer_reports(&host, session_id, channel).ok();
+            sessions.update_session(&host, session_id, |volume| {
+                volume.session_ids.remove(&host);
+                volume.controller.handle_disconnect(&host);
+            });
+        };
+        thread::Builder::new().name("controller".to_owned()).spawn(serve_session).map(drop)
+    }
+
+    /// Returns `None` once the session has been replaced, or the volume erased.
+    fn update_session<T>(
+        &self,
+        host: &str,
+        session_id: u64,
+        update: impl FnOnce(&mut VolumeController) -> T,
+    ) -> Option<T> {
+        self.volume
+            .lock()
+            .as_mut()
+            .filter(|volume| volume.session_ids.get(host) == Some(&session_id))
+            .map(update)
+    }
+
+    fn answer_reports(&self, host: &str, session_id: u64, mut channel: ControlChannel) -> Result<()> {
+        let mut report = Report::default();
+        loop {
+            channel.reset_timeout(SESSION_TIMEOUT);
+            report = channel.receive_json_up_to::<Option<Report>>(MAX_MESSAGE_BYTES)?.unwrap_or(report);
+            let orders = self.update_session(host, session_id, |VolumeController { controller, .. }| {
+                controller.handle_report(self.get_time(), host, &report);
+                controller.get_orders(host).clone()
+            });
+            channel.send_json(&orders.context("the session has ended")?)?;
+        }
+    }
+}
+
+impl Service {
+    pub(super) fn record_reboot(&self, slots: Vec<SlotId>) {
+        let Some(layout) = self.get_layout() else { return };
+        self.sessions.expect_reboot(slots.into_iter().filter(|&id| layout.has_slot(id)));
+    }
+
+    /// Lets the controller decide, and has the sessions send a new report. Returns when the next round is due.
+    /// It takes no `change_lock`, so that a slow disk does not make the host look dead.
+    pub fn run_report_round(&self) -> Instant {
+        let (start_time, sessions) = (Instant::now(), &self.sessions);
+        let plan = sessions.volume.lock().as_mut().map(|volume| {
+            volume.controller.run_round(sessions.get_time());
+            volume.plan.clone()
+        });
+        let Some(plan) = plan.filter(|plan| !plan.controllers.is_empty()) else {
+            return start_time + IDLE_ROUND_INTERVAL;
+        };
+        let report = Arc::new(self.create_activity_report());
+        let mut current = sessions.report.lock();
+        *current = (current.0 + 1, report);
+        drop(current);
+        sessions.senders.lock().iter().flatten().for_each(Thread::unpark);
+        start_time + plan.get_round_interval()
+    }
+
+    /// Has new orders end the calling thread's wait for its next round.
+    pub fn register_agent_thread(&self) {
+        *self.sessions.agent_thread.lock() = Some(thread::current());
+    }
+
+    /// Keeps a session with the controller at `index` of the plan, until `is_stopping` is set.
+    pub fn run_sessions(&self, index: usize, is_stopping: &AtomicBool) {
+        self.sessions.senders.lock()[index] = Some(thread::current());
+        let (mut delay, mut next_attempt) = (RECONNECT_DELAYS.0, Instant::now());
+        while !is_stopping.load(Ordering::Relaxed) {
+            if let Some(controller) =
+                self.sessions.find_controller(index).filter(|_| next_attempt <= Instant::now())
+            {
+                let start_time = Instant::now();
+                let result = self.exchange_reports(index, &controller, is_stopping);
+                if delay == RECONNECT_DELAYS.0
+                    && let Err(error) = result
+                {
+                    tracing::info!(
+                        controller = controller.1,
+                        error = format!("{error:#}"),
+                        "no session with a controller"
+                    );
+                }
+                let has_lasted = start_time.elapsed() > SESSION_TIMEOUT;
+                delay = if has_lasted { RECONNECT_DELAYS.0 } else { (2 * delay).min(RECONNECT_DELAYS.1) };
+                next_attempt = Instant::now() + delay;
+                continue;
+            }
+            thread::park();
+        }
+    }
+
+    /// Returns without an error once the plan has another controller at `index`.
+    fn exchange_reports(
+        &self,
+        index: usize,
+        controller: &(ArrayId, String),
+        is_stopping: &AtomicBool,
+    ) -> Result<()> {
+        let (volume_id, name) = controller;
+        let mut client = self.create_client(self.load_deployment().get_host(name)?);
+        client.volume_id = Some(*volume_id);
+        let mut channel = client.open_session(&self.config.name)?;
+        let (mut sent_round, mut sent_report, mut last_orders) = (0, None, Orders::default());
+        while !is_stopping.load(Ordering::Relaxed)
+            && self.sessions.find_controller(index).as_ref() == Some(controller)
+        {
+            let (round, report) = self.sessions.report.lock().clone();
+            if std::mem::replace(&mut sent_round, round) == round {
+                thread::park_timeout(SESSION_TIMEOUT);
+                continue;
+            }
+            channel.reset_timeout(SESSION_TIMEOUT);
+            let is_changed = sent_report.replace(report.clone()).is_none_or(|previous| previous != report);
+            channel.send_json(&is_changed.then_some(report))?;
+            let orders: Orders = channel.receive_json_up_to(MAX_MESSAGE_BYTES)?;
+            if let Some(agent) = self.healing.agent.lock().as_mut() {
+                agent.handle_orders(self.sessions.get_time(), name, orders.clone());
+            }
+            if (&orders.standbys, &orders.survey_slots) != (&last_orders.standbys, &last_orders.survey_slots)
+            {
+                self.sessions.agent_thread.lock().iter().for_each(Thread::unpark);
+            }
+            last_orders = orders;
+        }
+        Ok(())
+    }
+}
