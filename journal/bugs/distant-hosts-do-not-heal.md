@@ -1,6 +1,4 @@
-# Distant hosts do not heal
-
-**Open.**
+# Distant hosts did not heal
 
 **Found by** a model tester of clients' records, on real processes.
 
@@ -8,8 +6,6 @@
 
 **Cause.** A heartbeat takes about 4 round trips, and must finish within 1 s. Each host so hears no peer, and takes itself for cut off.
 
-**Not attempted.** Each round waits the whole timeout for a dead machine, so a longer one would delay every healing. The timeout would have to follow each peer's measured delay, also for surveys, layout checks and leases.
+**Fix.** Each host keeps a session with the [controllers](../controller.md), so a report takes one round trip, and counts for 3 s. No round waits for a dead machine.
 
-**Workaround.** `move --dead`.
-
-**Test.** `a_dead_host_heals_although_each_heartbeat_takes_over_a_second`, which is expected to fail.
+**Test.** `a_dead_host_heals_although_each_connection_takes_over_a_second`.

@@ -1,7 +1,7 @@
 //! What the host needs from the operating system: ports, limits, priorities and resource usage.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self, UnixDatagram};
@@ -23,6 +23,8 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
 const HOST_RESERVE_BYTES: u64 = 32 << 20;
 /// A further fraction of a host's memory is for what grows with it, such as page tables and sockets.
 const HOST_RESERVE_DIVISOR: u64 = 64;
+/// Every host of the largest deployment may connect at once. The default is 128.
+const LISTEN_BACKLOG: i32 = 2048;
 const PROGRAM_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Keeps a TCP port while no process listens on it.
@@ -81,6 +83,13 @@ impl PortLock {
     fn get_name(address: SocketAddr) -> io::Result<net::SocketAddr> {
         net::SocketAddr::from_abstract_name(format!("ramvault-port/{address}"))
     }
+}
+
+/// A connection beyond the backlog can look open to its client, and is never accepted or closed.
+pub(crate) fn bind_listener(address: impl ToSocketAddrs) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(address)?;
+    rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+    Ok(listener)
 }
 
 /// Wakes a thread that is blocked in `accept`, and makes later calls fail.

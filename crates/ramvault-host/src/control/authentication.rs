@@ -39,6 +39,9 @@ struct HostHello {
     key_sets: Vec<KeySet>,
     /// The first is by the platform key. Release 0.3.0 may add one by the control key.
     signatures: Vec<Signature>,
+    /// False from release 0.3.0, which would count `OpenSession` as a refused connection.
+    #[serde(default)]
+    has_controller: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +107,7 @@ fn encode_request_fields(handshake_hash: &[u8], envelope_digest: Digest, request
 pub(super) struct HostConnection {
     channel: ControlChannel,
     key_generation: u64,
+    has_controller: bool,
 }
 
 impl HostConnection {
@@ -127,7 +131,7 @@ impl HostConnection {
         let fields = [channel.handshake_hash(), hello.host_name.as_bytes()].concat();
         keyring.verify_host(&hello.signatures, &fields)?;
         ensure!(hello.host_name == host_name, "this address belongs to host {}", hello.host_name);
-        Ok(Self { channel, key_generation: hello.key_generation })
+        Ok(Self { channel, key_generation: hello.key_generation, has_controller: hello.has_controller })
     }
 
     /// Signs the request with a key that has `access`, and returns the channel for its response. `timeout` covers both.
@@ -138,7 +142,9 @@ impl HostConnection {
         access: Access,
         timeout: Duration,
     ) -> Result<ControlChannel> {
-        let Self { mut channel, key_generation } = self;
+        let Self { mut channel, key_generation, has_controller } = self;
+        let is_session = matches!(envelope.request, Request::OpenSession { .. });
+        ensure!(has_controller || !is_session, "its daemon is of release 0.3.0");
         channel.reset_timeout(timeout);
         let bytes = serde_json::to_vec(envelope)?;
         let key = keyring.select_key(access)?;
@@ -211,6 +217,7 @@ pub(super) fn send_host_hello(
         key_generation: keyring.get_current_keys().generation,
         key_sets: keyring.get_key_sets_after(known_generation),
         signatures: platform_key.iter().map(|key| key.sign_bytes(ControlStatement::Host, &fields)).collect(),
+        has_controller: true,
     })
 }
 

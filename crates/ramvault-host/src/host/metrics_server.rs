@@ -34,15 +34,15 @@ pub(super) struct MetricsServer {
 
 impl MetricsServer {
     pub fn bind(address: &str) -> Result<Self> {
-        let bind_listener = || -> std::io::Result<Self> {
-            let listener = TcpListener::bind(address)?;
+        let create_server = || -> std::io::Result<Self> {
+            let listener = crate::system::bind_listener(address)?;
             listener.set_nonblocking(true)?;
             let shutdown_handle = Arc::new(listener.try_clone()?);
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
             Ok(Self { listener, shutdown_handle, runtime })
         };
-        bind_listener().with_context(|| format!("cannot listen on {address}"))
+        create_server().with_context(|| format!("cannot listen on {address}"))
     }
 
     pub fn get_listener(&self) -> Arc<TcpListener> {

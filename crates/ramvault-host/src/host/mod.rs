@@ -24,7 +24,7 @@ use service::Service;
 
 use crate::control::Keyring;
 use crate::supervisor::EnclaveLifetime;
-use crate::system::{set_nice_offset, shut_down_listener};
+use crate::system::{bind_listener, set_nice_offset, shut_down_listener};
 use crate::threads::{STATUS_NICE_OFFSET, spawn_restarting_thread};
 use crate::{AddressTranslator, ClusterDirectory, Deployment, Supervisor, raise_descriptor_limit};
 
@@ -81,7 +81,7 @@ impl Host {
 
         let address = choose_listen_address(directory, &config)?;
         let listener =
-            Arc::new(TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?);
+            Arc::new(bind_listener(address).with_context(|| format!("cannot listen on {address}"))?);
         save_listen_ip(directory, &config, address.ip());
         let metrics_server = config.metrics_address.as_deref().map(MetricsServer::bind).transpose()?;
         let supervisor =
