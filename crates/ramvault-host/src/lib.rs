@@ -50,5 +50,7 @@ pub use status::{
     ArrayState, ArrayStatus, ClusterStatus, HostStatus, LifecycleState, LifecycleStatus, MemberReport,
     MemberState, SlotHosts, SlotStatus, StandbyStatus,
 };
-pub use supervisor::{AddressTranslator, Enclave, LeaveCause, PendingLeave, SuccessorStatus, Supervisor};
+pub use supervisor::{
+    AddressTranslator, HostedMember, LeaveCause, PendingLeave, SuccessorStatus, Supervisor,
+};
 pub use system::{PortReservation, raise_descriptor_limit};

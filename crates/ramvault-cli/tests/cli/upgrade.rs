@@ -193,7 +193,7 @@ fn a_retired_build_is_refused_and_receives_no_shard() {
         .unwrap();
 
     let id = SlotId { array: 0, slot: 6 };
-    send_signal(supervisor.get_enclave(id).unwrap().pid(), Signal::STOP);
+    send_signal(supervisor.get_member(id).unwrap().pid(), Signal::STOP);
     let retired = supervisor.start_clone_with_build(id, &old_build).unwrap();
     let get_retired_status = || retired.get_status(Duration::from_secs(60)).unwrap();
     wait_until("every live member has refused it", || {

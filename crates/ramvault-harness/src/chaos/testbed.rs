@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use ramvault_enclave::control::EnclaveStatus;
 use ramvault_host::{
-    Cluster, Enclave, LocalCluster, SlotId, Supervisor, VolumeOptions, raise_descriptor_limit,
+    Cluster, HostedMember, LocalCluster, SlotId, Supervisor, VolumeOptions, raise_descriptor_limit,
 };
 use ramvault_protocol::{Genesis, Role};
 use rustix::process::{Pid, Signal, kill_process};
@@ -108,9 +108,9 @@ impl Testbed {
     }
 
     /// Returns the slot's supervised process, after waiting for a restart if there is none.
-    pub fn get_enclave(&self, array: usize, slot: u8) -> Result<Arc<Enclave>> {
+    pub fn get_enclave(&self, array: usize, slot: u8) -> Result<HostedMember> {
         retry_until_ok(RECOVERY_TIMEOUT, || {
-            let enclave = self.supervisor().get_enclave(SlotId { array, slot })?;
+            let enclave = self.supervisor().get_member(SlotId { array, slot })?;
             ensure!(!enclave.has_exited(), "array {array} slot {slot} was not restarted");
             Ok(enclave)
         })
@@ -170,20 +170,22 @@ impl Testbed {
     }
 
     /// Makes the slot's address lead `dialers` to `enclave`.
-    pub fn redirect_slot(&self, array: usize, slot: u8, dialers: Parties, enclave: &Enclave) {
+    pub fn redirect_slot(&self, array: usize, slot: u8, dialers: Parties, enclave: &HostedMember) {
         self.proxy.redirect(SlotId { array, slot }, dialers, enclave.listen_address());
     }
 
     /// Has a blank enclave take the slot, and returns the old member, paused and unaware of that.
-    pub fn replace_member(&self, array: usize, slot: u8) -> Result<(Arc<Enclave>, PausedProcess)> {
+    pub fn replace_member(&self, array: usize, slot: u8) -> Result<(HostedMember, PausedProcess)> {
         let paused_process = PausedProcess::pause(self.get_enclave(array, slot)?.pid())?;
         self.proxy.disconnect(array, Parties::from_slots([slot]));
         self.expect_restart(array, slot);
-        Ok((self.supervisor().replace_enclave(SlotId { array, slot })?, paused_process))
+        Ok((self.supervisor().replace_member(SlotId { array, slot })?, paused_process))
     }
 
     pub fn open_memory(&self, array: usize, slot: u8) -> Result<EnclaveMemory> {
-        Ok(EnclaveMemory::open(self.get_enclave(array, slot)?.pid(), self.get_genesis(array).geometry)?)
+        let pid = self.get_enclave(array, slot)?.pid();
+        let table_address = self.get_status(array, slot)?.table_address;
+        Ok(EnclaveMemory::open_table(pid, self.get_genesis(array).geometry, table_address)?)
     }
 
     /// Returns false if this process may not access the memory of its enclaves.

@@ -7,13 +7,25 @@ use ramvault_channel::{Measurement, ReleaseCertificate, VersionRange};
 use ramvault_protocol::{MIN_PROTOCOL_VERSION, Release};
 
 use super::{Cluster, HostSet, is_reachable};
-use crate::ClusterStatus;
-use crate::control::{HostReport, Request};
 use crate::system::query_program;
+use crate::{ClusterStatus, HostStatus};
 
 const VERSIONS_OPTION: &str = "--protocol-versions";
-/// Earlier programs drop `Genesis::import_source`.
-const MIN_IMPORT_PROTOCOL_VERSION: u16 = 6;
+pub(super) const SHARING_FEATURE: &str = "a volume without --members-per-enclave 1";
+
+/// An earlier daemon would start a process per member, and drop `Genesis::import_source`. A silent one is not checked.
+pub(super) fn check_host_releases(hosts: &[HostStatus], command: &str) -> Result<()> {
+    for host in hosts.iter().filter(|host| host.error.is_none()) {
+        let is_current =
+            |version: &String| !["0.2.", "0.3."].iter().any(|prefix| version.starts_with(prefix));
+        ensure!(
+            host.version.as_ref().is_some_and(is_current),
+            "`{command}` needs release 0.4.0 or later on host {}; install it, and restart that daemon",
+            host.name
+        );
+    }
+    Ok(())
+}
 
 impl Cluster {
     /// The cluster directory has the build of `certificate`.
@@ -31,6 +43,9 @@ impl Cluster {
             "release {} supports protocol versions {versions}, and this command needs version {MIN_PROTOCOL_VERSION} or later",
             certificate.release
         );
+        if layout.is_shared() {
+            self.hosts.check_version_6_build(certificate, SHARING_FEATURE)?;
+        }
         // A build that no voter runs may be the mistake that this upgrade reverts.
         let members =
             layout.iter_members().zip(status.iter_members()).filter(|(_, member)| member.is_voter());
@@ -54,22 +69,18 @@ impl Cluster {
 }
 
 impl HostSet {
-    /// An earlier host or enclave would compute other array ids, so the volume would never become healthy.
-    pub(super) fn check_import_support(&self, certificate: &ReleaseCertificate) -> Result<()> {
+    /// Fails unless the build has protocol version 6, which `feature` needs.
+    pub(super) fn check_version_6_build(
+        &self,
+        certificate: &ReleaseCertificate,
+        feature: &str,
+    ) -> Result<()> {
         let versions = self.read_protocol_versions(certificate.release, certificate.measurement)?;
         ensure!(
-            versions.max >= MIN_IMPORT_PROTOCOL_VERSION,
-            "the enclave supports protocol versions {versions}, and --import-from needs version {MIN_IMPORT_PROTOCOL_VERSION}"
+            versions.max >= 6,
+            "the enclave supports protocol versions {versions}, and {feature} needs version 6"
         );
-        self.run_on_hosts(|_| true, |client| {
-            let report: HostReport = client.send_request(Request::GetStatus { known_generation: 0 })?;
-            ensure!(
-                report.version.is_some_and(|version| !["0.2.", "0.3."].iter().any(|prefix| version.starts_with(prefix))),
-                "--import-from needs release 0.4.0 or later on host {}; install it, and restart that daemon",
-                client.host.name
-            );
-            Ok(())
-        }).map(drop)
+        Ok(())
     }
 
     /// Executes the directory's copy of `measurement`, which the caller has verified.

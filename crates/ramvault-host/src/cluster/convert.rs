@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use ramvault_protocol::MemoryPlan;
 
 use super::capacity::{compute_member_bytes, describe_empty_host, describe_target};
+use super::compatibility::check_host_releases;
 use super::rounds::{Destination, check_slot_hosts};
 use super::{Cluster, Progress, is_reachable};
 use crate::placement::{
@@ -44,6 +45,7 @@ fn list_pending_slots(layout: &Layout, plan: &VolumePlan) -> BTreeMap<SlotId, Sl
 /// Fails unless every member and signer can use a shared enclave, and every slot runs on its own host.
 fn check_preconditions(layout: &Layout, status: &ClusterStatus) -> Result<()> {
     check_slot_hosts(layout, status)?;
+    check_host_releases(&status.hosts, "convert")?;
     for (id, planned) in layout.iter_members() {
         let member = status.get_member(id);
         ensure!(

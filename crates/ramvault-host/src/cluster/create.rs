@@ -11,6 +11,7 @@ use ramvault::{ArraySpec, Geometry, VolumeId, VolumeSpec};
 use ramvault_enclave::MAX_TABLE_BYTES;
 use ramvault_protocol::{CellLayout, Genesis, MemberConfig, MemoryPlan};
 
+use super::compatibility::{SHARING_FEATURE, check_host_releases};
 use super::{
     Cluster, HostSet, MEMBER_OVERHEAD_BYTES, POLL_INTERVAL, Progress, create_candidate, save_layout,
 };
@@ -146,17 +147,20 @@ impl Cluster {
             *host_bytes.entry(host.clone()).or_default() += enclave_bytes;
             *enclave_counts.entry(host.clone()).or_default() += 1;
         }
+        let is_shared = hosts.get_grouping_policy(options.members_per_enclave).is_shared();
         let (layout, creation_id) = hosts.run_with_claim(|creation_id| {
             hosts.check_reachability(&enclave_counts, &Default::default())?;
             directory.store_executable(build.executable())?;
             if options.import_source.is_some() {
-                hosts.check_import_support(build.certificate())?;
+                hosts.check_version_6_build(build.certificate(), "--import-from")?;
+            }
+            if is_shared {
+                hosts.check_version_6_build(build.certificate(), SHARING_FEATURE)?;
             }
             progress("uploading the build", 0, 1);
             hosts.distribute_build(build.certificate().measurement, |_| true)?;
             hosts.claim_memory(creation_id, &host_bytes)?;
             let founders = hosts.start_founders(build, &enclaves, creation_id, progress)?;
-            let is_shared = hosts.get_grouping_policy(options.members_per_enclave).is_shared();
             let spare_addresses =
                 hosts.reserve_spare_addresses(|host| is_shared && enclave_counts.contains_key(&host.name))?;
             let layout =
@@ -241,6 +245,7 @@ impl HostSet {
         let reports: Vec<HostReport> = self.run_on_hosts(|_| true, get_report)?;
         let hosts = self.deployment.hosts.iter().zip(reports);
         let hosts = Vec::from_iter(hosts.map(|(host, report)| HostStatus::new(host, &Ok(report))));
+        check_host_releases(&hosts, "create")?;
         check_machines(&hosts)?;
         fit_volume(&Vec::from_iter(hosts.iter().map(|host| host.available_memory_bytes)))
     }

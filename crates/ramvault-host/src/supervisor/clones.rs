@@ -21,20 +21,29 @@ impl Supervisor {
         self.start_extra_member(id, build.certificate())
     }
 
-    /// Starts a blank member for the slot at a new listen address, and returns the previous one, still
-    /// running. Only an [`AddressTranslator`](super::AddressTranslator) can send the slot's traffic to the new one.
+    /// Starts blank members for the slots of this one's enclave at a new listen address, and returns its previous
+    /// member, still running. Only an [`AddressTranslator`](super::AddressTranslator) can send their traffic there.
     pub fn replace_member(&self, id: SlotId) -> Result<HostedMember> {
-        let (target, mut table) = (self.get_target(id)?, self.shared.table.lock());
-        let reservation = self.reserve_port(&table)?;
-        let slot = self.get_slot(&mut table, id)?;
-        self.advertise_address(id, reservation.address())?;
-        let previous = slot.members.pop().inspect(HostedMember::mark_as_clone);
-        slot.listen_address = reservation.address();
-        slot.set_target(&target.certificate, target.array, false);
-        slot.omits_dead_members = true;
+        let mut table = self.shared.table.lock();
+        let previous_address = self.get_slot(&mut table, id)?.listen_address;
+        let slots = table.slots.values().filter(|slot| slot.listen_address == previous_address);
+        let ids = Vec::from_iter(slots.map(|slot| slot.id));
+        drop(table);
+        let targets = ids.iter().map(|&id| self.get_target(id)).collect::<Result<Vec<_>>>()?;
+        let mut table = self.shared.table.lock();
+        let (reservation, mut previous) = (self.reserve_port(&table)?, None);
+        self.advertise_address(ids[0], reservation.address())?;
+        for (&other, target) in ids.iter().zip(targets) {
+            let slot = self.get_slot(&mut table, other)?;
+            let member = slot.members.pop().inspect(HostedMember::mark_as_clone);
+            previous = previous.or(member.filter(|_| other == id));
+            slot.listen_address = reservation.address();
+            slot.set_target(&target.certificate, target.array, target.is_shared);
+            slot.omits_dead_members = true;
+        }
         table.add_reservation(reservation);
         drop(table);
-        self.shared.start_slot(id);
+        ids.into_iter().for_each(|id| self.shared.start_slot(id));
         previous.with_context(|| format!("{id} had no process"))
     }
 

@@ -40,8 +40,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 pub(crate) use discovery::SocketNames;
+pub use enclave::HostedMember;
 use enclave::SpareAddress;
-pub use enclave::{HostedMember, HostedMember as Enclave};
 pub(crate) use erasure::OrphanedEnclave;
 use launcher::Launcher;
 pub use leave::{LeaveCause, PendingLeave, SuccessorStatus};
@@ -132,16 +132,6 @@ impl Supervisor {
     pub fn get_member(&self, id: SlotId) -> Result<HostedMember> {
         let member = self.get_slot(&mut self.shared.table.lock(), id)?.get_current_member().cloned();
         member.with_context(|| format!("{id} has no process at the moment"))
-    }
-
-    /// Like [`Self::get_member`].
-    pub fn get_enclave(&self, id: SlotId) -> Result<Arc<HostedMember>> {
-        self.get_member(id).map(Arc::new)
-    }
-
-    /// Like [`Self::replace_member`].
-    pub fn replace_enclave(&self, id: SlotId) -> Result<Arc<HostedMember>> {
-        self.replace_member(id).map(Arc::new)
     }
 
     /// Returns the advertised address of a slot, and keeps its port until a layout omits the slot.

@@ -137,7 +137,7 @@ impl Demo {
     fn kill_enclaves(&self, slots: &[u8]) -> Result<()> {
         let arrays = 0..self.local.cluster().get_layout().arrays.len();
         let ids = arrays.flat_map(|array| slots.iter().map(move |&slot| SlotId { array, slot }));
-        let enclaves = ids.map(|id| self.local.supervisor().get_enclave(id)).collect::<Result<Vec<_>>>()?;
+        let enclaves = ids.map(|id| self.local.supervisor().get_member(id)).collect::<Result<Vec<_>>>()?;
         // Stopping all first makes the losses simultaneous.
         for enclave in &enclaves {
             kill_process(Pid::from_raw(enclave.pid() as i32).context("pid is 0")?, Signal::STOP)?;

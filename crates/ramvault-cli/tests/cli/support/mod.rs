@@ -234,6 +234,8 @@ impl TestCluster {
 
     pub fn attach_with_options(&self, options: Options) -> Result<Volume, Error> {
         let credential = self.cluster.load_credential().unwrap();
+        // Tests expect reads to reach the members.
+        let options = Options { keep_volume_if_it_fits: false, ..options };
         block_on(Volume::attach_with_options(&credential, &self.cluster.get_addresses(), options))
     }
 }

@@ -13,7 +13,7 @@ use crate::history::Operation;
 use crate::proxy::{Action, Parties, Rule};
 
 /// A signer with `keep_volume_in_memory` needs 4 KiB for each sector.
-const MAX_SECTORS_IN_MEMORY: u64 = 262_144;
+pub(super) const MAX_SECTORS_IN_MEMORY: u64 = 262_144;
 
 impl FaultScript<'_> {
     /// Returns more than `loss_tolerance` slots, and fewer than half.
@@ -108,7 +108,7 @@ impl FaultScript<'_> {
         drop(paused_processes);
         self.recorder.send_operations(&old_signer, probes.into_iter());
         self.sleep_randomly(1000..2000);
-        let has_owner = |(member, _): &&(std::sync::Arc<ramvault_host::Enclave>, _)| {
+        let has_owner = |(member, _): &&(ramvault_host::HostedMember, _)| {
             member.get_status(Duration::from_secs(1)).is_some_and(|status| status.is_owner_connected)
         };
         self.description +=
@@ -117,7 +117,7 @@ impl FaultScript<'_> {
         for (&slot, (old_member, paused_process)) in slots.iter().zip(old_members) {
             drop(paused_process);
             old_member.kill();
-            self.testbed.redirect_slot(array, slot, Parties::ALL, &*self.testbed.get_enclave(array, slot)?);
+            self.testbed.redirect_slot(array, slot, Parties::ALL, &self.testbed.get_enclave(array, slot)?);
         }
         proxy.remove_rules(&rules);
         Ok(())

@@ -160,7 +160,7 @@ impl<'a> FaultScript<'a> {
         self.testbed.kill_members(array, killed_slots)?;
         self.sleep_randomly(200..1500);
         clone.kill();
-        self.testbed.redirect_slot(array, slot, Parties::ALL, &*self.testbed.get_enclave(array, slot)?);
+        self.testbed.redirect_slot(array, slot, Parties::ALL, &self.testbed.get_enclave(array, slot)?);
         thread::sleep(JOIN_SETTLE_TIME);
         Ok(())
     }
@@ -183,7 +183,7 @@ impl<'a> FaultScript<'a> {
         self.testbed.proxy().remove_rules(&rules);
         self.sleep_randomly(0..200);
         old_member.kill();
-        self.testbed.redirect_slot(array, slot, Parties::ALL, &*self.testbed.get_enclave(array, slot)?);
+        self.testbed.redirect_slot(array, slot, Parties::ALL, &self.testbed.get_enclave(array, slot)?);
         Ok(())
     }
 

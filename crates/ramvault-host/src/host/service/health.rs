@@ -18,7 +18,8 @@ use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure, ProbePorts, probe_membe
 use crate::status::{OwnHost, StatusSources};
 use crate::system::get_available_memory;
 use crate::{
-    ArrayLayout, ArrayState, ClusterStatus, Enclave, HostConfig, Layout, PortReservation, SlotId, SlotStatus,
+    ArrayLayout, ArrayState, ClusterStatus, HostConfig, HostedMember, Layout, PortReservation, SlotId,
+    SlotStatus,
 };
 
 /// Bounds the probes' cost while commands poll the status.
@@ -124,7 +125,7 @@ impl OwnHost for Service {
     fn survey_members(&self, slots: &[SlotId]) -> Vec<(usize, PeerAnswer)> {
         let Some(layout) = self.get_layout() else { return Vec::new() };
         let deadline = Instant::now() + SURVEY_TIMEOUT;
-        let get_view = |enclave: &Enclave| {
+        let get_view = |enclave: &HostedMember| {
             enclave
                 .get_status(deadline.saturating_duration_since(Instant::now()).min(ENCLAVE_TIMEOUT))
                 .map(|status| status.peers)
@@ -132,7 +133,7 @@ impl OwnHost for Service {
         let start_survey = |id: SlotId| {
             let asked: SlotSet =
                 slots.iter().filter(|slot| slot.array == id.array).map(|id| Slot(id.slot)).collect();
-            let enclave = self.supervisor.get_enclave(id).ok().filter(|_| !asked.is_empty())?;
+            let enclave = self.supervisor.get_member(id).ok().filter(|_| !asked.is_empty())?;
             let expected = asked.intersection(get_view(&enclave)?.connected);
             let is_sent = !expected.is_empty() && enclave.survey_peers(expected);
             is_sent.then_some((id.array, enclave, expected))

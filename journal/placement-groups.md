@@ -1,0 +1,66 @@
+# Placement groups
+
+## The problem
+
+In release 0.3.0 each member was a process, so 64 homes and a cache array needed 845 enclaves. A Nitro machine runs four, which makes 212 machines for 12 GB.
+Placement also gave each array the least loaded hosts. On 50 hosts that made 50 different sets of 13, and four failures in any of them lose an array.
+
+## What defines a group
+
+| option | result |
+|---|---|
+| A `groups` list in the layout | A second source of truth, which a conversion contradicts for all of its 13 rounds, and which daemons of 0.3.0 drop |
+| **Equal addresses** | Chosen. An enclave is an address, and a group is the arrays with equal addresses and standbys. A half-converted layout needs no special state |
+| Equal sets of addresses, in any slot order | A conversion on 13 hosts would move no data between them. But that holds there anyway, because every array got the hosts in one order. On 5 or 50 hosts it does not help |
+
+Commands that replace members work per enclave, and those for standbys per group. With one member per enclave both are the old code.
+
+## How many groups
+
+A machine has 3 enclaves for members and standbys, and 1 for upgrades. A group needs 13, and up to 6 for standbys.
+
+| hosts | enclaves | groups | why no more |
+|---|---|---|---|
+| 5 | 15 | 1, with the cache array | 13 + 2 standbys |
+| 9 to 12 | 27 to 36 | 1 | 2 groups would fit, but not their 12 standbys. Healing comes before the cache array's own thread |
+| 13 to 25 | 39 to 75 | 1 home group and the cache array | a second home group would use the same 13 hosts, or a second set |
+| 50 | 150 | 3 and the cache array | 3 disjoint sets |
+
+The search places the standbys to decide, instead of a formula, because a domain with one host can be the limit however many hosts the others have.
+An enclave's plan, spares included, is at most 32 GiB, the brief's size. Beyond that, or if the hosts are small, the volume gets more groups, and then a lower spare limit.
+
+Three machines in three zones need 5 enclaves each. Refusing them would make the limit a rule for its own sake, so the limit rises to the least that holds one group, and `create` says so.
+
+## Sets of hosts
+
+The probability that 4 random host failures lose one of 65 arrays, counted over all sets of 4, with one host per domain:
+
+| placement | 20 hosts | 26 | 50 | 100 | cost |
+|---|---|---|---|---|---|
+| Least loaded hosts (0.3.0) | 84.6% | 9.6% | 4.78% | 0.50% | |
+| Disjoint cohorts of 13 to 25 hosts, rotating within each | 84.6% | 9.6% | 2.86% | 0.20% | |
+| `ceil(hosts / 13)` sets, the last overlapping the first | 29.2% | 9.6% | 1.24% | 0.15% | the overlapping hosts carry two shares: half of the volume's slots on 50 hosts, against a third |
+| **`floor(hosts / 13)` disjoint sets** | 14.8% | 9.6% | 0.93% | 0.13% | up to 12 hosts have only standbys |
+
+The cache array reuses the first set. `rebalance` trades this for even memory, and so is never automatic.
+
+## Conversion
+
+| option | result |
+|---|---|
+| New enclaves for every group | Needs the target in the layout to survive an interruption, and 26 more ports |
+| **The others join the enclaves of the group's first array** | Chosen. The layout shows the progress, array 0 keeps its addresses, and so does a cache array that stays alone |
+
+On 5 hosts the arrays have their slots in different domains, and only 2 of 15 positions are free. Slots can then wait for each other's full domains in a cycle. One of them moves to a free position first.
+A property test shows that this ends within 20 steps for 13 slots. The steps keep each domain within `13 / domains + 1` slots if the layout did, not only within 3: on 7 hosts a domain of 3 would make the default margin unattainable halfway.
+
+Each round waits for all arrays. That is slower than letting them advance alone, but lets one pass check the domains and the memory for the whole round.
+
+## Rebalance
+
+Greedy: the move that most lowers the sum of the squared loads. No host both gives and takes, so nothing moves twice. 3 hosts added to 13 get 156 of 845 members in 156 moves.
+With one home group they get only 3 cache enclaves, because the group has no more than 13 enclaves. Dividing a running group is not built.
+
+## Parity
+
+`10 + p` slots with at most `p` per domain need `p = 5` in three domains and `p = 4` in four. Three domains are then full, so no standby fits, although one that served only the slots of its own domain would.
