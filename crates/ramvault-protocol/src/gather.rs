@@ -214,7 +214,7 @@ impl Gather {
     }
 
     /// Returns the slots that answered with a valid tag, yet with a stale version or a wrong shard.
-    fn find_faulty_slots(&self, code: &ErasureCode, index: usize, resolution: &Resolution) -> SlotSet {
+    pub fn find_faulty_slots(&self, code: &ErasureCode, index: usize, resolution: &Resolution) -> SlotSet {
         let (version, stripe) = match resolution {
             Resolution::Unknown => return SlotSet::default(),
             Resolution::Empty(version) | Resolution::Undecodable(version) => (*version, None),

@@ -22,6 +22,10 @@ pub struct Limits {
     pub min_range_count: u32,
     /// Bounds a decoder's memory, at about 0.6 MB for each 128 sectors. A joiner retries what is refused.
     pub refill_gathers: u32,
+    /// The sectors of a gather that a refill or the scrub decodes in one step.
+    pub decode_step_sectors: usize,
+    /// The requests of other enclaves for cells that wait for a step. A further one makes the member answer the oldest.
+    pub queued_requests: usize,
     /// The candidates for which a voter holds `stable` back. It refuses further ones.
     pub candidates: usize,
     /// A write or a catch-up reply takes no further entry once it has this many bytes.
@@ -49,6 +53,8 @@ impl Default for Limits {
             fetch_sectors: crate::message::MAX_FETCH_SECTORS,
             min_range_count: 16,
             refill_gathers: 64,
+            decode_step_sectors: 32,
+            queued_requests: 1024,
             candidates: 16,
             message_bytes: crate::message::TARGET_MESSAGE_BYTES,
             entry_writes: crate::MAX_ENTRY_WRITES,
@@ -85,6 +91,8 @@ define_caps! {
     RepairSectors => "repair_sectors",
     RefillGathers => "refill_gathers",
     RefillWindow => "refill_window",
+    DecodeStepSectors => "decode_step_sectors",
+    QueuedRequests => "queued_requests",
     Candidates => "candidates",
     DeferredReads => "deferred_reads",
     CatchUpBytes => "catch_up_bytes",

@@ -8,6 +8,8 @@ use ramvault_codec::ErasureCode;
 use super::Member;
 use super::hints::Targets;
 use super::labels::ReplyKind;
+use super::refill_decoder::RefillReply;
+use super::scrub::ScrubFaults;
 use crate::backoff::compute_backoff;
 use crate::gather::{Gather, Resolution};
 use crate::message::{Body, Fetch};
@@ -44,6 +46,16 @@ pub(super) struct GatherTask {
     attempt_count: u32,
     /// The sources that were sent a loss probe after their last request.
     probed_slots: SlotSet,
+    /// Set once the answers may suffice.
+    pub decode: Option<Decode>,
+}
+
+/// The progress of a gather's decode, which takes several steps.
+#[derive(Default)]
+pub(super) struct Decode {
+    next_index: usize,
+    pub refill_replies: Vec<RefillReply>,
+    scrub_faults: ScrubFaults,
 }
 
 impl GatherTask {
@@ -163,6 +175,7 @@ impl Member {
             start_time: self.now,
             attempt_count: 0,
             probed_slots: SlotSet::default(),
+            decode: None,
         };
         self.ask_sources(&mut task, sources);
         self.gathers.push(task);
@@ -180,6 +193,11 @@ impl Member {
             if let Some(index) = task.gather.find_index(sector) {
                 task.gather.supersede(index, version);
                 task.own_versions[index] = version.max(task.own_versions[index]);
+                if let Some(decode) = &mut task.decode {
+                    decode.refill_replies.iter_mut().for_each(|reply| {
+                        reply.supersede(self.geometry, sector, version, task.gather.request.position)
+                    });
+                }
             }
         }
     }
@@ -216,7 +234,9 @@ impl Member {
     }
 
     pub(super) fn handle_gather_timeouts(&mut self) {
-        while let Some(index) = self.gathers.iter().position(|task| task.deadline <= self.now) {
+        while let Some(index) =
+            self.gathers.iter().position(|task| task.decode.is_none() && task.deadline <= self.now)
+        {
             let mut task = self.gathers.swap_remove(index);
             let awaited = task.gather.asked.difference(task.gather.get_responding_slots());
             if self.guess_is_any_sending(awaited) && self.now < task.start_time + MAX_RETRY_DELAY {
@@ -277,32 +297,66 @@ impl Member {
         self.ask_sources(task, sources.into());
     }
 
-    /// Finishes `task` if its answers suffice or no more are expected, and otherwise keeps it.
-    fn advance_gather(&mut self, mut task: GatherTask) {
-        // This decides only when to stop waiting. Giving up on a sector takes a `LossProof`.
-        let is_final = task.gather.get_responding_slots() == self.record.get_occupied_slots()
-            || task.attempt_count >= FINAL_ATTEMPT;
-        if !task.gather.has_quorum() || (task.purpose == Purpose::Scrub && !is_final) {
-            return self.gathers.push(task);
-        }
-        if self.finish_gather(&task, is_final).is_none() {
-            self.ask_remaining_sources(&mut task);
-            self.gathers.push(task);
-        }
+    /// This decides only when to stop waiting. Giving up on a sector takes a `LossProof`.
+    fn expects_no_answer(&self, task: &GatherTask) -> bool {
+        task.gather.get_responding_slots() == self.record.get_occupied_slots()
+            || task.attempt_count >= FINAL_ATTEMPT
     }
 
-    /// Returns `None`, and has no effect, if more answers are needed.
-    fn finish_gather(&mut self, task: &GatherTask, is_final: bool) -> Option<()> {
-        let mut resolve_all = || -> Option<Vec<_>> {
-            let indexes = 0..task.gather.request.sectors.len();
-            indexes.map(|index| task.resolve_sector(&mut self.code, index, is_final)).collect()
+    /// Keeps `task`, and starts its decode if its answers may suffice or no more are expected.
+    fn advance_gather(&mut self, mut task: GatherTask) {
+        let is_ready =
+            task.gather.has_quorum() && (task.purpose != Purpose::Scrub || self.expects_no_answer(&task));
+        if is_ready && task.decode.is_none() {
+            let refill_replies = self.create_refill_replies(&task);
+            task.decode = Some(Decode { refill_replies, ..Decode::default() });
+        }
+        self.gathers.push(task);
+    }
+
+    /// Returns the index of the oldest gather that has a decode.
+    pub(super) fn find_decoding_gather(&self) -> Option<usize> {
+        let tasks = self.gathers.iter().enumerate().filter(|(_, task)| task.decode.is_some());
+        tasks.min_by_key(|(_, task)| task.start_time).map(|(task_index, _)| task_index)
+    }
+
+    /// Decodes the next sectors of a gather, and finishes it after the last. One that needs more answers starts again.
+    pub(super) fn continue_decode(&mut self, task_index: usize) {
+        let mut task = self.gathers.swap_remove(task_index);
+        let Some(mut decode) = task.decode.take() else { return self.gathers.push(task) };
+        let (is_final, sector_count) = (self.expects_no_answer(&task), task.gather.request.sectors.len());
+        // A repair must store what one set of answers shows, and is rare.
+        let step_length = if task.purpose == Purpose::Repair {
+            sector_count
+        } else {
+            self.config.limits.decode_step_sectors
+        };
+        let indexes = decode.next_index
+            ..decode.next_index
+                + Cap::DecodeStepSectors.truncate(sector_count - decode.next_index, step_length);
+        decode.next_index = indexes.end;
+        let result = match task.purpose {
+            Purpose::Refill { .. } => {
+                self.decode_refill_sectors(&task, indexes, is_final, &mut decode.refill_replies)
+            }
+            Purpose::Scrub => self.scrub_sectors(&task, indexes, &mut decode.scrub_faults),
+            Purpose::Repair => {
+                let resolutions: Option<Vec<_>> =
+                    indexes.map(|index| task.resolve_sector(&mut self.code, index, is_final)).collect();
+                resolutions.map(|resolutions| self.finish_repair(&task.gather, &resolutions))
+            }
         };
         match task.purpose {
-            Purpose::Refill { range } => self.send_refill_replies(range, task, is_final),
-            Purpose::Repair => {
-                resolve_all().map(|resolutions| self.finish_repair(&task.gather, &resolutions))
+            _ if result.is_none() => {
+                self.ask_remaining_sources(&mut task);
+                self.gathers.push(task);
             }
-            Purpose::Scrub => resolve_all().map(|resolutions| self.finish_scrub(&task.gather, &resolutions)),
+            _ if decode.next_index < sector_count => {
+                self.gathers.push(GatherTask { decode: Some(decode), ..task })
+            }
+            Purpose::Refill { range } => self.send_refill_replies(range, decode.refill_replies),
+            Purpose::Scrub => self.finish_scrub(&task.gather, decode.scrub_faults),
+            Purpose::Repair => {}
         }
     }
 }

@@ -85,7 +85,10 @@ impl Member {
             .flat_map(|task| task.gather.iter_replies())
             .map(|(slot, shards)| (*slot, shards));
         let caught_up = self.catch_up.iter_replies().map(|reply| (reply.from, &reply.shards));
-        for (slot, shards) in gathered.chain(caught_up) {
+        let decodes = self.gathers.iter().filter_map(|task| task.decode.as_ref());
+        let decoded =
+            decodes.flat_map(|decode| &decode.refill_replies).map(|reply| (reply.slot, &reply.shards));
+        for (slot, shards) in gathered.chain(caught_up).chain(decoded) {
             for write in ShardBatch::iter(shards, self.geometry) {
                 let Content::Data { primary, spare } = write.content else { continue };
                 for (is_spare, bytes) in

@@ -1,6 +1,7 @@
 //! One storage enclave's part of the array protocol. This file routes inputs; each phase has its own.
 
 mod acceptor;
+mod background;
 mod candidates;
 mod catch_up;
 mod cell;
@@ -146,6 +147,8 @@ pub struct Member {
     catch_up: catch_up::CatchUp,
     /// The owner's reads that wait for catch-up, oldest first, each with its reply's kind.
     deferred_reads: VecDeque<(Fetch, ReplyKind)>,
+    /// The requests of other enclaves for cells, oldest first.
+    queued_requests: VecDeque<(Identity, Body)>,
     gathers: Vec<fetch::GatherTask>,
     /// The moving average of the time from the start of a gather to a reply.
     fetch_latency: std::time::Duration,
@@ -232,6 +235,7 @@ impl Member {
             exited_keys: Vec::new(),
             catch_up: catch_up::CatchUp::default(),
             deferred_reads: VecDeque::new(),
+            queued_requests: VecDeque::new(),
             gathers: Vec::new(),
             fetch_latency: Default::default(),
             refill: None,
@@ -290,6 +294,7 @@ impl Member {
     fn handle_recovery_timeouts(&mut self) {
         self.storage.spares.remove_through(self.sequence.stable());
         self.handle_catch_up_timeout();
+        self.run_background_step();
         self.handle_gather_timeouts();
         self.drive_refill();
         self.handle_repair_timeout();
@@ -297,7 +302,8 @@ impl Member {
 
     fn get_recovery_deadline(&self) -> Option<Timestamp> {
         find_earliest([
-            self.storage.spares.has_any_through(self.sequence.stable()).then_some(self.now),
+            (self.storage.spares.has_any_through(self.sequence.stable()) || self.has_background_work())
+                .then_some(self.now),
             self.catch_up.find_deadline(),
             self.gathers.iter().map(|task| task.deadline).min(),
             self.get_refill_deadline(),
@@ -395,21 +401,25 @@ impl Member {
                 Peer::Client(_) if !self.is_listed() => self.send(sender, Body::Blank),
                 Peer::Member(_) if !self.is_listed() => {}
                 Peer::Client(key) => self.handle_client_message(key, body),
-                Peer::Member(identity) => match (self.record.find_slot(identity.key), body) {
-                    (Some(slot), body) => self.handle_peer_message(slot, body),
-                    (None, Body::Join { slot, domain, .. }) if !self.has_domain_capacity(slot, domain) => {
-                        self.counters.domain_refusals += 1
-                    }
-                    (None, Body::Join { slot, replaces, margin, has_seen_exit, domain }) => {
-                        self.handle_join(identity, slot, replaces, margin, has_seen_exit, domain);
-                        self.send_refill_check()
-                    }
-                    (None, body) => {
-                        self.forward_repair_hints(identity.key, &body);
-                        self.handle_candidate_message(identity, body)
-                    }
-                },
+                Peer::Member(identity) => self.admit_enclave_message(identity, body),
             },
+        }
+    }
+
+    fn handle_enclave_message(&mut self, identity: Identity, body: Body) {
+        match (self.record.find_slot(identity.key), body) {
+            (Some(slot), body) => self.handle_peer_message(slot, body),
+            (None, Body::Join { slot, domain, .. }) if !self.has_domain_capacity(slot, domain) => {
+                self.counters.domain_refusals += 1
+            }
+            (None, Body::Join { slot, replaces, margin, has_seen_exit, domain }) => {
+                self.handle_join(identity, slot, replaces, margin, has_seen_exit, domain);
+                self.send_refill_check()
+            }
+            (None, body) => {
+                self.forward_repair_hints(identity.key, &body);
+                self.handle_candidate_message(identity, body)
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 //! A decoder's side of refill: gathers one range and sends every joiner its finished shards.
 
+use std::ops::Range;
+
 use ramvault_codec::Geometry;
 
 use super::Member;
@@ -7,12 +9,34 @@ use super::fetch::{GatherTask, Purpose};
 use super::hints::Targets;
 use crate::gather::{Resolution, encode_resolution};
 use crate::message::Body;
-use crate::{Cap, Destination, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::{Cap, Destination, NodeKey, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 pub(super) struct SentRange {
     range: u32,
     joiners: SlotSet,
     time: Timestamp,
+}
+
+/// One receiver's shards of a range.
+pub(super) struct RefillReply {
+    pub slot: Slot,
+    /// `None` for a joiner.
+    candidate_key: Option<NodeKey>,
+    pub shards: ShardBatch,
+}
+
+impl RefillReply {
+    /// Erases the shards of `sector` that are older than the committed `version`, as its gather does.
+    pub fn supersede(
+        &mut self,
+        geometry: Geometry,
+        sector: SectorIndex,
+        version: Version,
+        position: Version,
+    ) {
+        let index = self.shards.iter_sectors().position(|other| other == sector);
+        index.into_iter().for_each(|index| self.shards.supersede(geometry, index, version, position));
+    }
 }
 
 impl Member {
@@ -73,9 +97,8 @@ impl Member {
 
     /// Keeps the receivers of `range` from asking a second decoder.
     pub(super) fn send_refill_pending(&mut self, range: u32, position: Version) {
-        for (joiner, body) in self.peers.hints.create_refill_replies(range, || Body::RefillPending { range })
-        {
-            self.send_to_slot(joiner, body);
+        for joiner in self.peers.hints.guess_refill_receivers(range) {
+            self.send_to_slot(joiner, Body::RefillPending { range });
         }
         let candidates = self.candidates.iter_receivers(range, position);
         for key in Vec::from_iter(candidates.map(|candidate| candidate.identity.key)) {
@@ -83,25 +106,31 @@ impl Member {
         }
     }
 
-    /// Returns `None`, and sends nothing, if `task` needs more answers.
-    pub(super) fn send_refill_replies(
+    /// Returns an empty reply for each joiner and candidate that is likely to need the range of `task`.
+    pub(super) fn create_refill_replies(&self, task: &GatherTask) -> Vec<RefillReply> {
+        let Purpose::Refill { range } = task.purpose else { return Vec::new() };
+        let joiners = self.peers.hints.guess_refill_receivers(range).map(|slot| (slot, None));
+        let candidates = self.candidates.iter_receivers(range, task.gather.request.position);
+        let sector_count = task.gather.request.sectors.len();
+        let create_reply = |(slot, candidate_key)| {
+            let shards = ShardBatch::with_capacity(sector_count, sector_count * self.geometry.shard_bytes());
+            RefillReply { slot, candidate_key, shards }
+        };
+        let candidates = candidates.map(|candidate| (candidate.slot, Some(candidate.identity.key)));
+        joiners.chain(candidates).map(create_reply).collect()
+    }
+
+    /// Appends the sectors at `indexes` to `replies`. Returns `None` if one of them needs more answers.
+    pub(super) fn decode_refill_sectors(
         &mut self,
-        range: u32,
         task: &GatherTask,
+        indexes: Range<usize>,
         is_final: bool,
+        replies: &mut [RefillReply],
     ) -> Option<()> {
-        let (sectors, progress) = (&task.gather.request.sectors, self.get_progress());
-        let create_batch =
-            || ShardBatch::with_capacity(sectors.len(), sectors.len() * self.geometry.shard_bytes());
-        let mut replies = self.peers.hints.create_refill_replies(range, create_batch);
-        let mut candidate_keys = vec![None; replies.len()];
-        for candidate in self.candidates.iter_receivers(range, task.gather.request.position) {
-            replies.push((candidate.slot, create_batch()));
-            candidate_keys.push(Some(candidate.identity.key));
-        }
-        let has_candidates = candidate_keys.iter().any(Option::is_some);
+        let has_candidates = replies.iter().any(|reply| reply.candidate_key.is_some());
         // Each stripe is used and erased before the next, so that it stays in the CPU's first cache.
-        for (index, &sector) in sectors.iter().enumerate() {
+        for index in indexes {
             task.gather.prefetch_shards(index + 1);
             let resolution = match task.resolve_sector(&mut self.code, index, is_final)? {
                 // A joiner gets such a version from the writer. A candidate repairs it if this fails too.
@@ -115,34 +144,32 @@ impl Member {
             if matches!(resolution, Resolution::Empty(Version(0))) {
                 continue;
             }
-            let header = task.gather.find_header(index, &resolution);
-            for (joiner, shards) in &mut replies {
-                encode_resolution(
-                    self.geometry,
-                    &self.code,
-                    (*joiner, progress.stable),
-                    (sector, &resolution),
-                    header,
-                    shards,
-                );
+            let (sector, header) =
+                (task.gather.request.sectors[index], task.gather.find_header(index, &resolution));
+            for RefillReply { slot, shards, .. } in replies.iter_mut() {
+                let receiver = (*slot, self.sequence.stable());
+                encode_resolution(self.geometry, &self.code, receiver, (sector, &resolution), header, shards);
             }
             if let Resolution::Decoded(_, stripe) = resolution {
                 self.code.recycle_stripe(stripe);
             }
         }
+        Some(())
+    }
+
+    pub(super) fn send_refill_replies(&mut self, range: u32, replies: Vec<RefillReply>) {
         self.counters.shared_refill_ranges += u64::from(replies.len() > 1);
         if self.sent_ranges.len() >= self.config.limits.refill_gathers as usize {
             self.sent_ranges.pop_front();
         }
-        let joiners = replies.iter().map(|&(joiner, _)| joiner).collect();
+        let joiners = replies.iter().map(|reply| reply.slot).collect();
         self.sent_ranges.push_back(SentRange { range, joiners, time: self.now });
-        for ((joiner, shards), candidate_key) in replies.into_iter().zip(candidate_keys) {
-            let reply = Body::RefillReply { range, progress, shards };
+        for RefillReply { slot, candidate_key, shards } in replies {
+            let reply = Body::RefillReply { range, progress: self.get_progress(), shards };
             match candidate_key {
                 Some(key) => self.send(Destination::Node(key), reply),
-                None => self.send_to_slot(joiner, reply),
+                None => self.send_to_slot(slot, reply),
             }
         }
-        Some(())
     }
 }

@@ -3,16 +3,18 @@
 //! Each member and candidate checks all its own tags. A voter decodes every `slot_count`-th range, and those that follow such a range
 //! and belong to slots that do not answer.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
 
 use super::Member;
-use super::fetch::Purpose;
+use super::fetch::{GatherTask, Purpose};
 use crate::backoff::is_due;
-use crate::gather::{Gather, Resolution};
+use crate::gather::Gather;
 use crate::message::Body;
-use crate::{Slot, Timestamp};
+use crate::{SectorIndex, Slot, Timestamp};
 
 #[derive(Default)]
 pub(super) struct Scrub {
@@ -26,7 +28,18 @@ pub(super) struct Scrub {
     /// The position of the open gather, or else of the next one.
     position: u32,
     next_local_range: u32,
+    /// The ranges from `next_local_range` on whose tags are due.
+    unchecked_range_count: u32,
 }
+
+impl Scrub {
+    pub fn has_unchecked_range(&self) -> bool {
+        self.unchecked_range_count > 0
+    }
+}
+
+/// The sectors that each slot should repair, from the part of a gather that has been decoded.
+pub(super) type ScrubFaults = BTreeMap<Slot, Vec<SectorIndex>>;
 
 impl Member {
     pub(super) fn start_scrub(&mut self) {
@@ -56,7 +69,8 @@ impl Member {
         }
         self.scrub.deadline = Some(self.now + self.scrub.interval);
         if self.is_voter() || self.has_copied_all_ranges() {
-            self.check_local_tags();
+            self.scrub.unchecked_range_count =
+                self.ranges.count().div_ceil(self.scrub.own_position_count.max(1));
         }
         if self.is_voter() && self.scrub.own_position_count > 0 && !self.has_gather(Purpose::Scrub) {
             self.send_record_to_silent_slots();
@@ -65,12 +79,11 @@ impl Member {
     }
 
     /// Needs no peer, so it also covers the ranges of a slot that answers but cannot finish its own gathers.
-    fn check_local_tags(&mut self) {
-        for _ in 0..self.ranges.count().div_ceil(self.scrub.own_position_count.max(1)) {
-            let range = self.scrub.next_local_range;
-            self.scrub.next_local_range = (range + 1) % self.ranges.count();
-            self.report_bad_tags(&self.storage.list_bad_tags(&self.ranges.list_sectors(range)));
-        }
+    pub(super) fn check_local_tags(&mut self) {
+        let range = self.scrub.next_local_range;
+        self.scrub.next_local_range = (range + 1) % self.ranges.count();
+        self.scrub.unchecked_range_count -= 1;
+        self.report_bad_tags(&self.storage.list_bad_tags(&self.ranges.list_sectors(range)));
     }
 
     fn start_scrub_gather(&mut self) {
@@ -80,10 +93,26 @@ impl Member {
         self.start_gather(Purpose::Scrub, self.sequence.applied(), sectors, sources.into());
     }
 
+    /// Adds the faults of the sectors at `indexes`. Returns `None` if one of them needs more answers.
+    pub(super) fn scrub_sectors(
+        &mut self,
+        task: &GatherTask,
+        indexes: Range<usize>,
+        faults: &mut ScrubFaults,
+    ) -> Option<()> {
+        for index in indexes {
+            let resolution = task.resolve_sector(&mut self.code, index, true)?;
+            for slot in task.gather.find_faulty_slots(&self.code, index, &resolution).iter() {
+                faults.entry(slot).or_default().push(task.gather.request.sectors[index]);
+            }
+        }
+        Some(())
+    }
+
     /// A gather that timed out, or that a new record cancelled, never gets here, and so is repeated.
-    pub(super) fn finish_scrub(&mut self, gather: &Gather, resolutions: &[Resolution]) {
+    pub(super) fn finish_scrub(&mut self, gather: &Gather, faults: ScrubFaults) {
         self.counters.scrubbed_ranges += 1;
-        for (slot, sectors) in gather.list_faults(&self.code, resolutions.iter().enumerate()) {
+        for (slot, sectors) in faults {
             self.send_to_slot(slot, Body::RepairHint { sectors });
         }
         let next_position = (self.scrub.position + 1) % self.scrub.position_count;

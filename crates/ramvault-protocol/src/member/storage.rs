@@ -6,7 +6,8 @@ use std::ops::Range;
 use ramvault_codec::{EncryptedHeader, Geometry, SecretBytes, wipe};
 
 use super::cell::{
-    self, CellAddress, CellCodec, CellCounter, CellLayout, CellValue, INVALID_COUNTER, UNWRITTEN_COUNTER,
+    self, CellAddress, CellCodec, CellCounter, CellLayout, CellValue, INVALID_COUNTER, LogCell,
+    UNWRITTEN_COUNTER,
 };
 use super::cell_block::CellBlock;
 use super::header_table::HeaderTable;
@@ -99,6 +100,16 @@ fn split_content(content: Content<'_>) -> (CellValue<'_>, CellValue<'_>) {
 pub(super) struct CheckedShards<'a> {
     pub shards: SectorShards<'a>,
     pub has_bad_tag: bool,
+}
+
+impl CheckedShards<'_> {
+    /// A discard needs no byte of its cells, because the counter of `cell` has its kind.
+    fn restore_discard(mut self, cell: LogCell<'_>) -> Self {
+        if cell.create_value(&[]) == CellValue::Empty {
+            self.shards.content = Content::Empty;
+        }
+        self
+    }
 }
 
 impl Storage {
@@ -501,13 +512,9 @@ impl Storage {
         let committed = self.spares.iter_after(after).map(|(version, spare)| {
             let cell = self.read_primary(spare.sector, self.get_cell(spare.sector));
             let primary = cell.filter(|&(stored, _)| stored == version).map(|(_, value)| value);
-            combine_cells(
-                spare.sector,
-                version,
-                primary,
-                self.codec.read_log_cell(spare, true, version),
-                self.headers.get(spare.sector),
-            )
+            let (checked_spare, header) =
+                (self.codec.read_log_cell(spare, true, version), self.headers.get(spare.sector));
+            combine_cells(spare.sector, version, primary, checked_spare, header).restore_discard(spare)
         });
         let provisional = self.provisional.range(after.next()..).flat_map(move |(&version, entry)| {
             let metadata = iter_metadata(&entry.metadata, self.labels.label_bytes());
@@ -521,6 +528,7 @@ impl Storage {
                     spare,
                     header,
                 )
+                .restore_discard(primary)
             })
         });
         committed.chain(provisional)

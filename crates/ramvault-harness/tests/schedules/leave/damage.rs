@@ -164,6 +164,9 @@ fn a_lost_sector_blocks_no_leave_and_hides_no_other_damage() {
     block_repair(&mut script, founders[1]);
     assert_eq!(request_leaves(&mut script, &founders[..1], 1, SlotSet::default()), 0);
     assert!(!script.get_status(founders[1]).has_only_lost_sectors);
+    // The request must expire, because the repair restores its margin.
+    script.run_for(SETTLING_TIME);
+    assert!(script.is_alive(founders[0]));
     script.write(writer, SECTOR, V2);
     script.resume_service(Written(V2));
 }

@@ -1,5 +1,7 @@
 //! A majority seal rolls forward every write that may have committed, and loses only an undecodable body.
 
+use ramvault_harness::simulator::Corruption;
+
 use super::*;
 
 #[test]
@@ -264,4 +266,23 @@ fn a_refilling_joiner_counts_as_no_holder_of_an_orphan() {
     restart_members(&mut script, 2..6);
     script.wait_until("the seal ends", has_majority_sealed);
     check_recovery(script, Written(V1));
+}
+
+/// A discard has no header, and a seal gives up no line without one.
+#[test]
+fn a_discard_whose_provisional_cells_are_all_corrupt_is_leveled() {
+    let mut script = start_cache_array();
+    let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
+    script.restrict_writer(writer, &founders[..12]);
+    script.drop_messages(move |envelope| envelope.to == writer);
+    script.begin_batch(writer, &[(SECTOR, None)]);
+    script.wait_until("12 members store it", |cluster| cluster.get_status(founders[11]).last == version);
+    script.kill(writer);
+    script.declare_sector_lost(0, SECTOR);
+    founders[6..12]
+        .iter()
+        .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipLogBit(SHARD_BIT)));
+    restart_members(&mut script, 0..6);
+    script.wait_until("the seal ends", has_majority_sealed);
+    check_recovery(script, Discarded);
 }
