@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::barrier::Barrier;
 use super::recovery::Recovery;
 use super::sectors::{EntryKey, WritePosition};
-use super::write_back::WriteBackOrder;
+use super::write_back_queue::WriteBackQueue;
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
 pub(super) use crate::array_interface::ArrayWrites;
 use crate::{ArrayCommand, ArrayProbe, Cap, Lifecycle, MemberStates, Timestamp, Unavailability};
@@ -77,7 +77,7 @@ pub(super) struct ArrayState {
     /// For a home: how many of its sectors have a dirty line.
     pub dirty_count: usize,
     /// For a home: its sectors whose line has a committed value that it has not been sent.
-    pub write_back_queue: BTreeSet<(WriteBackOrder, EntryKey)>,
+    pub write_back_queue: WriteBackQueue,
     /// For a home: its uncommitted write-backs, and those that wait for their line's body.
     pub open_write_back_count: usize,
     /// For a home: its sectors whose line has lost its body, and whose copy it could not be asked for.
@@ -193,6 +193,9 @@ impl<C> VolumeState<C> {
                 CommitSample { latency: self.now - oldest.send_time, open_count: oldest.open_count };
         }
         self.arrays[array].commits.advance_to(token, &mut self.scheduler);
+        for write in self.arrays[array].open_writes.iter().take_while(|write| write.token <= token) {
+            self.prefetch_write_back_position(write.entry);
+        }
         let mut releases = ArrayWrites::new();
         while let Some(write) = self.arrays[array].open_writes.pop_front_if(|write| write.token <= token) {
             match write.kind {

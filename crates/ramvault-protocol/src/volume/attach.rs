@@ -233,22 +233,17 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// Queues the lines for write-back and for the background load. One sort is faster than inserting each.
+    /// Queues the lines for write-back and for the background load. The queue is fastest in ascending order.
     fn queue_found_lines(&mut self) {
         let mut lines = mem::take(&mut self.attach.found_lines);
         lines.sort_unstable_by_key(|&(version, key)| {
             u128::from(version.epoch) << 96 | u128::from(version.counter) << 32 | u128::from(key)
         });
-        let mut queues = vec![Vec::new(); self.layout.home_count()];
         for (version, key) in lines {
-            let entry = &mut self.sectors[key];
-            queues[entry.location.home].push((entry.assign_write_back_order(version), key));
-            if entry.value.is_none() {
-                self.preload.add_line(entry.sector);
+            self.queue_write_back(key, version);
+            if self.sectors[key].value.is_none() {
+                self.preload.add_line(self.sectors[key].sector);
             }
-        }
-        for (state, queue) in self.arrays.iter_mut().zip(queues) {
-            state.write_back_queue.append(&mut queue.into_iter().collect());
         }
     }
 

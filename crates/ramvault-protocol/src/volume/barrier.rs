@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use smallvec::{SmallVec, smallvec};
+
 use super::OperationId;
 use super::scheduler::Scheduler;
 
@@ -10,8 +12,8 @@ use super::scheduler::Scheduler;
 pub(super) struct Barrier {
     issued: u64,
     reached: u64,
-    /// Sorted by token.
-    waiters: VecDeque<(u64, OperationId)>,
+    /// Sorted by token, each once. Thousands of reads can wait for an older one of a few confirmations.
+    waiters: VecDeque<(u64, SmallVec<[OperationId; 2]>)>,
 }
 
 impl Barrier {
@@ -38,11 +40,12 @@ impl Barrier {
             return;
         }
         scheduler.block(id);
-        if self.waiters.back().is_none_or(|&(last, _)| last <= token) {
-            self.waiters.push_back((token, id));
-        } else {
-            let index = self.waiters.partition_point(|&(other, _)| other <= token);
-            self.waiters.insert(index, (token, id));
+        if self.waiters.back().is_none_or(|&(last, _)| last < token) {
+            return self.waiters.push_back((token, smallvec![id]));
+        }
+        match self.waiters.binary_search_by_key(&token, |&(other, _)| other) {
+            Ok(index) => self.waiters[index].1.push(id),
+            Err(index) => self.waiters.insert(index, (token, smallvec![id])),
         }
     }
 
@@ -50,20 +53,23 @@ impl Barrier {
     pub fn advance_to<C>(&mut self, token: u64, scheduler: &mut Scheduler<C>) {
         assert!(token <= self.issued, "the array reported token {token}, but the last is {}", self.issued);
         self.reached = self.reached.max(token);
-        for &(_, id) in self.waiters.iter().take_while(|(waited, _)| *waited <= token) {
-            scheduler.prefetch(id);
+        for (_, ids) in self.waiters.iter().take_while(|(waited, _)| *waited <= token) {
+            ids.iter().for_each(|&id| scheduler.prefetch(id));
         }
-        while let Some((_, id)) = self.waiters.pop_front_if(|(waited, _)| *waited <= token) {
-            scheduler.wake(id);
+        while let Some((_, ids)) = self.waiters.pop_front_if(|(waited, _)| *waited <= token) {
+            ids.into_iter().for_each(|id| scheduler.wake(id));
         }
     }
 
     /// It may include closed operations, and one operation several times.
     pub fn list_waiters(&self) -> Vec<OperationId> {
-        self.waiters.iter().map(|&(_, id)| id).collect()
+        self.waiters.iter().flat_map(|(_, ids)| ids).copied().collect()
     }
 
     pub fn remove_closed_waiters<C>(&mut self, scheduler: &Scheduler<C>) {
-        self.waiters.retain(|&(_, id)| scheduler.is_open(id));
+        self.waiters.retain_mut(|(_, ids)| {
+            ids.retain(|id| scheduler.is_open(*id));
+            !ids.is_empty()
+        });
     }
 }

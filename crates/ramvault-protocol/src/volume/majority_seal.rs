@@ -51,8 +51,8 @@ impl<C> VolumeState<C> {
     fn protect_values(&mut self, array: usize) {
         if array == self.layout.cache_array() {
             let list_sectors = |home: usize| {
-                let keys = self.arrays[home].write_back_queue.iter();
-                (home, keys.map(|&(_, key)| self.sectors[key].sector).collect())
+                let keys = self.arrays[home].write_back_queue.list_keys_in_order().into_iter();
+                (home, keys.map(|key| self.sectors[key].sector).collect())
             };
             self.line_copies.pending = (0..self.layout.home_count()).map(list_sectors).collect();
         } else if !self.config.keep_volume_in_memory && self.arrays[array].retained_entries.is_empty() {

@@ -55,6 +55,7 @@ mod update_many;
 mod version_proof;
 mod write;
 mod write_back;
+mod write_back_queue;
 
 pub use config::{VolumeConfig, WriteRouting};
 pub use delay_estimate::DelayEstimate;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::sectors::EntryKey;
-use super::{Body, Operation, OperationId, SectorWrite, UpdateDecision, VolumeState};
+use super::{Body, Operation, OperationId, SectorContent, SectorWrite, UpdateDecision, VolumeState};
 use crate::ArrayEvent;
 use crate::prefetch::{Access, prefetch_range};
 
@@ -24,19 +24,20 @@ impl<C> VolumeState<C> {
         if let Operation::Write(SectorWrite { body: Some(body), .. }) = operation {
             prefetch_body(body);
         }
-        if let Operation::Read { sector } | Operation::Write(SectorWrite { sector, .. }) = operation {
-            self.prefetch_sector(*sector);
+    }
+
+    /// A hint that operations on `sectors` begin next. Each pass starts the misses on which the next would wait.
+    pub fn prefetch_sectors(&self, sectors: &[u64]) {
+        let locate = |sector| move || self.layout.locate_sector(sector);
+        sectors.iter().for_each(|&sector| self.sectors.prefetch_index(sector as u32));
+        sectors.iter().for_each(|&sector| self.sectors.prefetch_sector(sector as u32, locate(sector)));
+        for value in
+            sectors.iter().filter_map(|&sector| self.sectors.find_value(sector as u32, locate(sector)))
+        {
+            if let SectorContent::Written(body) = &value.content {
+                prefetch_body(body);
+            }
         }
-    }
-
-    /// A hint that an update of `sector` begins soon.
-    pub fn prefetch_sector(&self, sector: u64) {
-        self.sectors.prefetch_sector(sector as u32, || self.layout.locate_sector(sector));
-    }
-
-    /// A hint that `prefetch_sector` or `prefetch_operation` follows, after this call for a few dozen other sectors.
-    pub fn prefetch_index(&self, sector: u64) {
-        self.sectors.prefetch_index(sector as u32);
     }
 
     /// A hint that update `id` finishes soon.

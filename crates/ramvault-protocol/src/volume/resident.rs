@@ -31,9 +31,9 @@ impl ResidentValues {
         (home * self.chunks_per_home + index.0 as usize / CHUNK_LENGTH, index.0 as usize % CHUNK_LENGTH)
     }
 
-    pub fn contains(&self, location: HomeLocation) -> bool {
+    pub fn get_value(&self, location: HomeLocation) -> Option<&SectorValue> {
         let (chunk_index, offset) = self.find_position(location);
-        self.chunks[chunk_index].as_ref().is_some_and(|chunk| chunk[offset].is_some())
+        self.chunks[chunk_index].as_ref()?[offset].as_ref()
     }
 
     pub fn prefetch_value(&self, location: HomeLocation) {

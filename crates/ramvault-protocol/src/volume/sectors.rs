@@ -10,7 +10,7 @@ use super::pool::Pool;
 use super::prefetch::PREFETCH_DISTANCE;
 use super::read_cache::{ReadCache, Residency};
 use super::resident::ResidentValues;
-use super::write_back::WriteBackOrder;
+use super::write_back_queue::QueuePosition;
 use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue, VolumeConfig, VolumeLayout};
 use crate::{Cap, SectorIndex};
 
@@ -39,7 +39,7 @@ pub(super) struct SectorEntry {
     /// Whether a rewrite has sent `write_back_value` to the home, which frees no line.
     pub has_home_copy: bool,
     /// Set while the sector is in its home's `write_back_queue`.
-    pub write_back_order: Option<WriteBackOrder>,
+    pub write_back_position: Option<QueuePosition>,
     /// Whether the line is written back at once, instead of staying until its eviction.
     pub is_write_through: bool,
     pub is_loading: bool,
@@ -147,7 +147,7 @@ impl SectorTable {
     }
 
     fn has_resident_value(&self, location: HomeLocation) -> bool {
-        matches!(&self.retention, Retention::All(values) if values.contains(location))
+        matches!(&self.retention, Retention::All(values) if values.get_value(location).is_some())
     }
 
     /// Keeps the value of a sector that has no entry, if the whole volume stays in memory.
@@ -181,6 +181,18 @@ impl SectorTable {
         }
     }
 
+    pub fn find_value(
+        &self,
+        sector: u32,
+        location: impl FnOnce() -> Option<HomeLocation>,
+    ) -> Option<&SectorValue> {
+        match (self.find_key(sector), &self.retention) {
+            (Some(key), _) => self[key].value.as_ref(),
+            (None, Retention::All(values)) => values.get_value(location()?),
+            (None, Retention::Cache(_)) => None,
+        }
+    }
+
     pub fn prefetch_index(&self, sector: u32) {
         self.index.prefetch_slot(sector);
     }
@@ -204,7 +216,7 @@ impl SectorTable {
                 release_token: 0,
                 write_back_value: None,
                 has_home_copy: false,
-                write_back_order: None,
+                write_back_position: None,
                 is_write_through: false,
                 is_loading: false,
                 is_loading_for_operation: false,

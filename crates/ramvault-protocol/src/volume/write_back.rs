@@ -2,7 +2,8 @@
 
 use super::array::{ArrayWrites, WriteKind};
 use super::header::encode_value;
-use super::sectors::{EntryKey, SectorEntry};
+use super::sectors::EntryKey;
+use super::write_back_queue::WriteBackOrder;
 use super::{MAX_BATCH_SECTORS, OperationId, SectorValue, VolumeState, VolumeVersion};
 use crate::Cap;
 
@@ -12,24 +13,6 @@ const HEADROOM_DIVISOR: usize = 8;
 /// A write that needs a line pays for this many evictions. More than 1 restores the headroom, and a
 /// bound keeps a successor, which finds every line dirty, from writing back all of it at once.
 const EVICTIONS_PER_ALLOCATION: usize = 2;
-
-/// A sector's position in its home's `write_back_queue`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum WriteBackOrder {
-    /// As soon as the home can take it.
-    Immediate,
-    /// On eviction, lowest version first.
-    Eviction(VolumeVersion),
-}
-
-impl SectorEntry {
-    /// The caller adds the result to the home's `write_back_queue`.
-    pub(super) fn assign_write_back_order(&mut self, version: VolumeVersion) -> WriteBackOrder {
-        let order =
-            if self.is_write_through { WriteBackOrder::Immediate } else { WriteBackOrder::Eviction(version) };
-        *self.write_back_order.insert(order)
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Eviction {
@@ -59,14 +42,26 @@ impl<C> VolumeState<C> {
     pub(super) fn queue_write_back(&mut self, key: EntryKey, version: VolumeVersion) {
         self.dequeue_write_back(key);
         let entry = &mut self.sectors[key];
-        let order = entry.assign_write_back_order(version);
-        self.arrays[entry.location.home].write_back_queue.insert((order, key));
+        let order = if entry.is_write_through {
+            WriteBackOrder::Immediate
+        } else {
+            WriteBackOrder::Eviction(version)
+        };
+        entry.write_back_position =
+            Some(self.arrays[entry.location.home].write_back_queue.insert_item((order, key)));
+    }
+
+    pub(super) fn prefetch_write_back_position(&self, key: EntryKey) {
+        let entry = &self.sectors[key];
+        if let Some(position) = &entry.write_back_position {
+            self.arrays[entry.location.home].write_back_queue.prefetch_item(position);
+        }
     }
 
     pub(super) fn dequeue_write_back(&mut self, key: EntryKey) {
         let entry = &mut self.sectors[key];
-        if let Some(order) = entry.write_back_order.take() {
-            self.arrays[entry.location.home].write_back_queue.remove(&(order, key));
+        if let Some(position) = entry.write_back_position.take() {
+            self.arrays[entry.location.home].write_back_queue.remove_item(position);
         }
     }
 
@@ -84,7 +79,7 @@ impl<C> VolumeState<C> {
 
     /// `None` if `home` has no line to write back, or cannot take one.
     fn get_next_write_back(&self, home: usize) -> Option<WriteBackOrder> {
-        let &(order, _) = self.arrays[home].write_back_queue.first()?;
+        let (order, _) = self.arrays[home].write_back_queue.get_first_item()?;
         (self.is_home_ready(home) && !self.arrays[home].is_refusing && self.check_write_limit(home).is_ok())
             .then_some(order)
     }
@@ -165,8 +160,8 @@ impl<C> VolumeState<C> {
     fn write_back_batch(&mut self, home: usize, limit: usize, is_due: impl Fn(WriteBackOrder) -> bool) {
         let mut writes = ArrayWrites::new();
         for _ in 0..Cap::WriteBackSectors.truncate(self.arrays[home].write_back_queue.len(), limit) {
-            match self.arrays[home].write_back_queue.first() {
-                Some(&(order, key)) if is_due(order) => self.add_write_back(key, &mut writes),
+            match self.arrays[home].write_back_queue.get_first_item() {
+                Some((order, key)) if is_due(order) => self.add_write_back(key, &mut writes),
                 _ => break,
             }
         }

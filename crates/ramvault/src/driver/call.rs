@@ -1,5 +1,6 @@
 //! What callers send to the volume thread, and where its answers go.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
@@ -9,8 +10,8 @@ use ramvault_protocol::volume::{
 };
 use smallvec::SmallVec;
 
-use super::UpdateLock;
 use super::cutover::MigrationInput;
+use super::{Driver, UpdateLock};
 use crate::Error;
 use crate::operation::OutcomeSender;
 
@@ -18,7 +19,13 @@ use crate::operation::OutcomeSender;
 pub(crate) type UpdateFunction =
     Box<dyn FnOnce(Vec<SectorValue>) -> Result<Vec<UpdateDecision>, Error> + Send>;
 pub(super) type UpdateInput = (SectorValue, UpdateLock);
-pub(super) type UpdateInputSender = oneshot::Sender<Result<UpdateInput, Error>>;
+type UpdateInputChannel = oneshot::Sender<Result<UpdateInput, Error>>;
+
+pub(crate) struct UpdateInputSender {
+    pub(super) channel: UpdateInputChannel,
+    /// For the `UpdateLock`. The caller clones it, because the count is a cache miss.
+    pub(super) driver: Arc<Driver>,
+}
 
 pub(super) enum Input {
     Call { call: Call, submit_time: Timestamp, deadline: Option<Timestamp> },
@@ -30,22 +37,20 @@ pub(super) enum Input {
 }
 
 impl Input {
-    /// Starts the cache miss on which `prefetch_state` would wait.
-    pub fn prefetch_index(&self, volume: &VolumeState<Request>) {
+    /// Returns the sectors that a call opens first.
+    pub fn get_sectors(&self) -> &[u64] {
         match self {
             Self::Call {
                 call:
                     Call::Operation(
                         Ok(Operation::Read { sector } | Operation::Write(SectorWrite { sector, .. })),
                         _,
-                    )
-                    | Call::BeginUpdate(sector, _),
+                    ),
                 ..
-            } => volume.prefetch_index(*sector),
-            Self::Call { call: Call::UpdateMany(sectors, ..), .. } => {
-                sectors.iter().for_each(|&sector| volume.prefetch_index(sector))
             }
-            _ => {}
+            | Self::Call { call: Call::BeginUpdate(sector, _), .. } => std::slice::from_ref(sector),
+            Self::Call { call: Call::UpdateMany(sectors, ..), .. } => sectors,
+            _ => &[],
         }
     }
 
@@ -53,10 +58,6 @@ impl Input {
         match self {
             Self::Call { call: Call::Operation(Ok(operation), _), .. } => {
                 volume.prefetch_operation(operation)
-            }
-            Self::Call { call: Call::BeginUpdate(sector, _), .. } => volume.prefetch_sector(*sector),
-            Self::Call { call: Call::UpdateMany(sectors, ..), .. } => {
-                sectors.iter().for_each(|&sector| volume.prefetch_sector(sector))
             }
             Self::FinishUpdate { id, decision, .. } => volume.prefetch_decision(*id, decision),
             _ => {}
@@ -78,7 +79,7 @@ impl Call {
             Self::Operation(_, sender) | Self::UpdateMany(_, _, sender) => {
                 Answer::Outcome(sender, Err(error))
             }
-            Self::BeginUpdate(_, sender) => Answer::UpdateInput(sender, Err(error)),
+            Self::BeginUpdate(_, sender) => Answer::UpdateInput(sender.channel, Err(error)),
         }
     }
 }
@@ -93,7 +94,7 @@ pub(crate) enum Request {
 
 pub(super) enum Answer {
     Outcome(OutcomeSender, Result<Outcome, Error>),
-    UpdateInput(UpdateInputSender, Result<UpdateInput, Error>),
+    UpdateInput(UpdateInputChannel, Result<UpdateInput, Error>),
 }
 
 impl Answer {

@@ -56,14 +56,16 @@ impl Owner {
 
     pub fn answer_update_input(
         &mut self,
-        sender: UpdateInputSender,
+        UpdateInputSender { channel, driver }: UpdateInputSender,
         input: Result<(SectorValue, OperationId), VolumeError>,
     ) {
+        // After a migration, the call is from the first driver.
+        let driver = if Arc::ptr_eq(&driver, &self.driver) { driver } else { Arc::clone(&self.driver) };
         let input = match input {
-            Ok((value, id)) => Ok((value, UpdateLock { driver: Arc::clone(&self.driver), id: Some(id) })),
+            Ok((value, id)) => Ok((value, UpdateLock { driver, id: Some(id) })),
             Err(error) => Err(self.report_error(error.into())),
         };
-        self.deliveries.next.answers.push(Answer::UpdateInput(sender, input));
+        self.deliveries.next.answers.push(Answer::UpdateInput(channel, input));
     }
 
     /// Counts and explains `error`.

@@ -42,7 +42,7 @@ use ramvault_protocol::volume::{Operation, OperationId, UpdateDecision};
 use shuttle::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 pub(crate) use self::call::UpdateFunction;
-use self::call::{Call, Input, UpdateInput};
+use self::call::{Call, Input, UpdateInput, UpdateInputSender};
 pub(crate) use self::descriptors::reserve_descriptors;
 pub(crate) use self::start::StateConstructor;
 use crate::metrics::Metrics;
@@ -107,8 +107,13 @@ impl Driver {
     }
 
     /// Dropping the future or its result unlocks the sector.
-    pub async fn begin_update(&self, sector: u64, deadline: Option<Instant>) -> Result<UpdateInput, Error> {
-        let (sender, receiver) = oneshot::channel();
+    pub async fn begin_update(
+        self: &Arc<Self>,
+        sector: u64,
+        deadline: Option<Instant>,
+    ) -> Result<UpdateInput, Error> {
+        let (channel, receiver) = oneshot::channel();
+        let sender = UpdateInputSender { channel, driver: Arc::clone(self) };
         self.send_call(Call::BeginUpdate(sector, sender), deadline);
         receiver.await.unwrap_or_else(|_| Err(Error::from_thread_failure()))
     }

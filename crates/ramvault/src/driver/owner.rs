@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use ramvault_protocol::volume::{VolumeState, VolumeStatus};
 use ramvault_protocol::{ArrayCommand, Timestamp};
+use smallvec::SmallVec;
 
 use super::array::{ArrayLinks, Reports};
 use super::call::{Call, Input, Request};
@@ -20,7 +21,7 @@ use crate::Error;
 use crate::metrics::Metrics;
 
 /// Bounds how long a flood of calls keeps the thread from its sockets.
-const MAX_INPUTS_PER_ITERATION: usize = 256;
+const MAX_INPUTS_PER_ITERATION: usize = 64;
 /// What one prefetch loads must stay in the first-level cache.
 const PREFETCH_CHUNK_LENGTH: usize = 32;
 /// How long close waits for writes whose callers have timed out, and for write-backs in flight.
@@ -176,8 +177,10 @@ impl Owner {
         let mut inputs = inputs.drain(..);
         while inputs.len() > 0 {
             let chunk = inputs.as_slice().iter().take(PREFETCH_CHUNK_LENGTH);
-            chunk.clone().for_each(|input| input.prefetch_index(&self.volume));
-            chunk.for_each(|input| input.prefetch_state(&self.volume));
+            chunk.clone().for_each(|input| input.prefetch_state(&self.volume));
+            let sectors: SmallVec<[_; PREFETCH_CHUNK_LENGTH]> =
+                chunk.flat_map(Input::get_sectors).copied().collect();
+            self.volume.prefetch_sectors(&sectors);
             for input in inputs.by_ref().take(PREFETCH_CHUNK_LENGTH) {
                 match self.volume.is_holding_calls() {
                     false => self.apply_input(now, input),

@@ -171,7 +171,7 @@ fn submit_write(driver: &Driver, sector: u64) -> OutcomeReceiver {
     )
 }
 
-fn run_update(driver: &Driver) -> Result<Result<Outcome, Error>, Canceled> {
+fn run_update(driver: &Arc<Driver>) -> Result<Result<Outcome, Error>, Canceled> {
     match block_on(driver.begin_update(0, None)) {
         Ok((_, lock)) => block_on(lock.finish_update(UpdateDecision::Write(create_body()))),
         Err(error) => Ok(Err(error)),
@@ -180,7 +180,7 @@ fn run_update(driver: &Driver) -> Result<Result<Outcome, Error>, Canceled> {
 
 /// Writes, updates and updates many, each on a thread of its own.
 fn spawn_callers(driver: &Arc<Driver>) -> [JoinHandle<Result<Result<Outcome, Error>, Canceled>>; 3] {
-    let calls: [fn(&Driver) -> _; 3] = [
+    let calls: [fn(&Arc<Driver>) -> _; 3] = [
         |driver| block_on(submit_write(driver, 0)),
         run_update,
         |driver| {
