@@ -38,3 +38,106 @@ Choose 10+5 where losing the whole volume to a fourth failure matters more than 
 ## Later
 
 The cache array of a new volume commits at 10 of 13, with a code that needs no spares. `commit_quorum`, `eager_count` and `lazy_delay` are gone; c2e51284 has them. See [commit-bytes.md](commit-bytes.md).
+
+## The redesign
+
+**Problem.** Valkey's update has a p99 of 0.6 to 1.9 ms on one machine, depending on the machine, on about 11 cores. The target is half of both. Release 0.3.0 has 3 to 4 ms warm.
+
+On one 32-vCPU machine with 3 million sectors at 20,000 updates/s, three runs each, in ms. One home array has 26 processes, and so stood in for shared enclaves.
+
+| release 0.3.0 | 64 homes | 1 home | Valkey |
+|---|---|---|---|
+| p99 of 20 s, hot sectors in their homes at first (noisy host) | 22, 12, 14 | 3.0, 3.5, 2.5 | 4.9, 1.7, 6.3 |
+| worst second, 3 members of each array killed (noisy host) | 45, 46, 26 | 12, 61, 11 | |
+| p99 of 8 s, hot sectors in lines | 4.3, 3.4, 3.2 | 3.0, 2.9, 2.8 | 1.9, 1.7, 1.7 |
+| its cores | 8.4, 7.8, 7.5 | 5.8, 5.4, 5.4 | 11 |
+| peak updates/s, in thousands (noisy host) | 148, 153, 213 | 102, 84, 98 | 101, 120, 109 |
+
+So fewer processes fix the cold start, and not the steady p99. Neither did these throwaway changes on 1 home, each on top of the last:
+
+| change | p50 | p99 |
+|---|---|---|
+| members poll on 13 CPUs of their own | 1.0 to 1.2 | 2.4 to 3.1 |
+| the signer's threads are pinned, and all poll | 0.8 to 0.9 | 2.9 to 3.0 |
+| only sectors in memory, so one round trip | 0.6 to 0.8 | 1.3 to 3.1 |
+| a whole round is written in one step, with one open entry | 0.7 to 1.0 | 1.6 to 1.9 |
+| `update_many`, which saves two thread handoffs | 0.5 to 0.7 | 1.2, 1.3, and 51 on a disturbed host |
+
+All figures below are from otherwise idle VMs with 32 AMD EPYC (Zen 3) vCPUs, over loopback. Each table is from one VM, and a cell has one value per run.
+
+### Roofline
+
+The arithmetic is irrelevant: an update's cipher, code and session encryption take about 10 us. **The limit is that a write to a sleeping process costs its sender 18 us**, most of it the interrupt that wakes a halted vCPU, and a commit needs ten.
+
+A throwaway C program measured that floor. It takes 20,000 arrivals per second, sends 660 bytes of each to 13 processes that work for 5 us per wakeup, commits at 10 acknowledgments, and wakes a waiting thread. Three runs of 1.5 s, in us:
+
+| who writes | open entries | p50 | p99 | cores |
+|---|--:|---|---|--:|
+| one sleeping thread | 1 | 412, 407, 405 | 713, 831, 666 | 2.6 |
+| one polling thread | 1 | 457, 405, 493 | 765, 674, 834 | 2.4 |
+| the same, reading between writes | 4 | 377, 323, 315 | 565, 529, 544 | 2.7 |
+| the same, 3 members only every sixth entry | 2 | 380, 402, 360 | 634, 790, 648 | 2.7 |
+| one `io_uring` call per round | 1 | 368, 357, 363 | 572, 763, 704 | 2.9 |
+| the same | 4 | 418, 435, 459 | 727, 774, 831 | 2.8 |
+| 1 polling sender beside the polling owner | 4 | 278, 286, 293 | 464, 507, 519 | 4.1 |
+| **2 polling senders** | 1 | 252, 268, 293 | 403, 417, 459 | 5.6 |
+| the same | 4 | 227, 211, 237 | 503, 507, 529 | 6.2 |
+| 3 polling senders | 1 | 233, 227, 223 | 391, 366, 364 | 7.1 |
+| 4 polling senders | 1 | 237, 229, 228 | 423, 409, 421 | 8.3 |
+| 4 sleeping senders | 1 | 292, 288, 302 | 457, 453, 459 | 4.8 |
+| 2 polling senders, 13 polling members | 2 | 111, 111, 111 | 1,432, 320, 478 | 15.4 |
+| one thread, members polling on 3 CPUs | 2 | 177, 206, 260 | 333, 381, 456 | 4.0 |
+
+`io_uring` saves 3 us of the 18, and then reads no acknowledgment for a whole round, so it was not built. Writing to the quorum's members first means nothing when any ten make a quorum and the writes go round in turn.
+
+The load generator adds its timer (40 us), and Tokio three wakeups of a task (45, 40 and 60 us). **So the roofline of an update is a p50 of about 0.45 ms and a p99 of about 0.7 ms, on 6.5 cores.**
+Half of the fastest Valkey figure, 0.3 ms, is below the bare messages.
+
+### Where the time went
+
+Throwaway timestamps followed each update through its stages. The load is 20,000 updates/s on 10,000 sectors that are in memory, for 3 s. A cell is the mean of the fastest 90%, and then of the calls around the p99, in us.
+
+| stage | before | after |
+|---|---|---|
+| the generator's timer | 44; 49 | 39; 47 |
+| its task starts | 49; 249 | 63; 153 |
+| the call reaches the volume thread | 37; 71 | 15; 40 |
+| the value reaches the task | 71; 136 | 42; 100 |
+| the write waits for an entry | 105; 346 | 59; 193 |
+| **encoding, and ten socket writes** | **415; 792** | **233; 395** |
+| the tenth acknowledgment | 127; 183 | 94; 108 |
+| the result reaches the task | 104; 363 | 58; 138 |
+
+A real write takes about 30 us and not 18, and its profile is flat. The wait for an entry is a fraction of the round trip, so it shrinks with the writes.
+
+### Each change by itself
+
+The same load, two runs each. Most rows also have the polling for the value that was dropped, as the last rows show.
+
+| configuration | p50 | p99 | cores |
+|---|---|---|--:|
+| before: the volume thread writes, one socket per iteration | 1,212, 974 | 2,026, 1,901 | 4.0 |
+| 1 polling sender | 1,053, 925 | 1,992, 1,819 | 4.6 |
+| the same, 8 open entries instead of 4 | 839, 671 | 1,811, 1,335 | 4.9 |
+| that, and the sender encodes every entry | 1,076, 1,028 | 1,815, 1,724 | 4.5 |
+| that, but the volume thread writes too | 903, 900 | 1,822, 1,771 | 5.1 |
+| **2 polling senders** | 591, 602 | 1,102, 1,092 | 6.8 |
+| the same, 1 open entry | 630, 627 | 1,109, 1,099 | 6.5 |
+| 3 polling senders | 609, 666 | 1,099, 1,245 | 8.2 |
+| 4 polling senders | 652, 712 | 1,189, 1,258 | 9.0 |
+| 2 polling senders and 8 open entries | 609, 690 | 1,119, 1,475 | 6.7 |
+| that, and no thread yields | 736, 768 | **2,173, 2,317** | 6.1 |
+| that, with huge pages for the signer's heap | 590, 704 | 1,238, 1,376 | 6.6 |
+| that, and the task sleeps until it has the value | 585, 588 | 1,002, 1,080 | 6.4 |
+
+**The tail was the polling itself.** This kernel queues a woken thread behind a running one although other CPUs are idle. A Tokio worker behind a thread that polls without yielding waits for the end of its time slice: in the slow calls,
+each of two wakeups took 0.6 to 0.8 ms. That is probably why more polling never lowered the p99 before. One `sched_yield` per idle iteration halves it.
+
+**A job is created late.** With a job for each of the 13 sessions in the queue, a new entry missed all of them and waited for a second turn: the writes' stage took 486 and 530 us instead of 458 and 434, with one sender.
+
+### What failed
+
+- **No handoff for the read.** The task polled for up to 40 us for its value, which then arrived after 6 us instead of 42. But the next task waited for that worker, and started 20 us later, as did the one that got a result. The p99 was no better, for 0.3 cores more.
+  A lock around the state would have the same best case, so it was not built.
+- **Members on 3 or 4 CPUs**, the best row per core of the floor. With real members the p99 was 2.0 to 3.0 ms, polling or not, or 1.3 ms with two senders: tasks were woken behind them. Polling members on any CPU gave a p50 of 417 us and a p99 of 1.5 ms, on 16 cores.
+- **I/O threads that own connections** were not built. Receiving 13 acknowledgments takes the volume thread about as long as two writes, and the sessions' hints and redials would have been split over threads.
