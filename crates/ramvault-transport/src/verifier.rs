@@ -17,6 +17,8 @@ const MAX_THREADS: usize = 4;
 const JOBS_PER_THREAD: usize = 4;
 /// An enclave's stacks count toward its locked memory.
 const STACK_BYTES: usize = 256 << 10;
+/// Anyone can send evidence and close the connection. Beyond this many jobs, those that no session awaits are dropped.
+const MAX_ABANDONED_JOBS: usize = 32;
 /// Beyond this many results, those that no session uses are forgotten.
 const MAX_CACHED_RESULTS: usize = 4096;
 
@@ -62,6 +64,18 @@ struct Pool {
     idle_verifiers: VecDeque<(PublicKeys, EvidenceVerifier)>,
 }
 
+impl Pool {
+    fn drop_abandoned_jobs(&mut self) {
+        self.jobs.retain(|job| {
+            let is_awaited = Arc::strong_count(&self.verifications[&job.digest].0) > 1;
+            if !is_awaited {
+                self.verifications.remove(&job.digest);
+            }
+            is_awaited
+        });
+    }
+}
+
 static POOL: LazyLock<Mutex<Pool>> = LazyLock::new(Mutex::default);
 
 fn lock_pool() -> MutexGuard<'static, Pool> {
@@ -85,13 +99,18 @@ pub(crate) fn request_verification(
             Some(Ok(attestation)) if get_unix_seconds() >= attestation.expiry => {}
             Some(_) => return (Arc::clone(verification), false),
             None => {
-                signals.push(Arc::clone(signal));
+                if !signals.iter().any(|other| Arc::ptr_eq(other, signal)) {
+                    signals.push(Arc::clone(signal));
+                }
                 return (Arc::clone(verification), false);
             }
         }
     }
     if pool.verifications.len() >= MAX_CACHED_RESULTS {
         pool.verifications.retain(|_, (other, _)| other.get().is_none() || Arc::strong_count(other) > 1);
+    }
+    if pool.jobs.len() >= MAX_ABANDONED_JOBS {
+        pool.drop_abandoned_jobs();
     }
     let verification = Verification::default();
     pool.verifications.insert(digest, (Arc::clone(&verification), vec![Arc::clone(signal)]));

@@ -126,3 +126,35 @@ fn modified_handshake_frames_authenticate_no_other_peer() {
         });
     });
 }
+
+#[test]
+fn arbitrary_records_panic_no_enclave_and_count_for_no_other_key() {
+    use checks::session::{Dialer, Step, check_session};
+    let mut message_count = 0;
+    run_seeds(2_000, |random| {
+        let bodies =
+            Vec::from_iter((0..64).map(|_| if random.random() { vec![0, 0] } else { draw_message(random) }));
+        let steps = bodies.iter().map(|body| match random.random_range(0..100) {
+            0..15 => Step::Open {
+                array: random.random(),
+                sender: random.random(),
+                slot: random.random::<bool>().then(|| random.random()),
+                is_test: random.random_bool(0.1),
+            },
+            15..17 => Step::ToggleMember { array: random.random() },
+            17 => Step::RaiseMinRelease { array: random.random() },
+            18..20 => Step::AdvanceTime { deciseconds: *[1, 10, 255].choose(random).unwrap() },
+            20..60 => Step::Record { kind: 0, receiver: random.random(), sender: random.random(), body },
+            _ => Step::Record {
+                kind: random.random(),
+                receiver: random.random(),
+                sender: random.random(),
+                body,
+            },
+        });
+        let steps = Vec::from_iter(steps);
+        let dialers = [Dialer::Client, Dialer::Enclave, Dialer::ForeignClient, Dialer::ForeignEnclave];
+        message_count += check_session(*dialers.choose(random).unwrap(), &steps);
+    });
+    assert!(message_count > 100, "message_count is {message_count}");
+}

@@ -139,8 +139,8 @@ impl Link {
 }
 
 impl Links {
-    /// Returns the node of shared sessions. An enclave without evidence for its own key has one member, which
-    /// stands for it.
+    /// Returns the node of shared sessions. An enclave without evidence for a key of its own uses that of its first
+    /// member, with which a dedicated enclave ends.
     pub(super) fn get_session_node(&self) -> Result<Arc<LocalNode>, Refusal> {
         let find_member_node =
             || self.admissions.iter().flatten().find_map(|admission| admission.version_5_node.clone());

@@ -1,6 +1,7 @@
 //! Endpoints on real sockets.
 
 mod channels;
+mod churn;
 mod evidence;
 mod limits;
 mod network;

@@ -203,6 +203,10 @@ impl Network {
         self.frozen_time.unwrap_or_else(|| self.origin.elapsed() + self.skipped_time)
     }
 
+    pub fn skip_time(&mut self, duration: Duration) {
+        self.skipped_time += duration;
+    }
+
     pub fn freeze_time(&mut self) {
         self.frozen_time = Some(self.get_time());
     }
@@ -284,7 +288,7 @@ impl Network {
         while self.get_time() < end {
             // An iteration without input may still write on a timer, so it takes two to find none.
             while self.run_iteration() || self.run_iteration() {}
-            self.skipped_time += Duration::from_millis(50);
+            self.skip_time(Duration::from_millis(50));
         }
     }
 

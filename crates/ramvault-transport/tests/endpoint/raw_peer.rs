@@ -104,7 +104,7 @@ impl RawPeer {
 
     /// `member_key` is claimed for slot 4.
     pub fn send_open(&mut self, array_id: ArrayId, id: u64, member_key: Option<NodeKey>) {
-        let claim = member_key.map(|key| (key, 4_u8, "127.0.0.1:1"));
+        let claim = member_key.map(|key| (key, 4_u8, self.stream.peer_addr().unwrap().to_string()));
         self.send_frame(&encode_record(OPEN, 0, id, &postcard::to_vec(&(array_id, claim, false)).unwrap()));
     }
 

@@ -215,7 +215,8 @@ fn a_successor_that_takes_an_address_is_found_while_its_incumbents_session_lives
 #[test]
 fn peers_learn_a_new_advertised_address() {
     let mut network = Network::start();
-    let address: Address = "127.0.0.1:1".parse().unwrap();
+    let listener = bind_loopback();
+    let address = listener.get_address().clone();
     network.get_node(0).get_endpoint().set_advertised_address(address.clone());
     network.wait_until(|network| {
         network.get_node(1).get_endpoint().get_status().slots[0].address == Some(address.clone())
