@@ -60,6 +60,12 @@ impl SecretKeyFile {
 }
 
 #[derive(Serialize, Deserialize)]
+struct HostKeyFile {
+    #[serde(with = "hex")]
+    secret_key: [u8; 32],
+}
+
+#[derive(Serialize, Deserialize)]
 struct KeyChainFile {
     key_chain: KeyChain,
 }
@@ -199,6 +205,20 @@ impl ClusterDirectory {
         let has_secret_key = self.get_key_path(KeyKind::Platform).exists();
         let secret_key = has_secret_key.then(|| self.load_secret_key(KeyKind::Platform)).transpose()?;
         Ok(secret_key.map(|key| PublicKey(PlatformKey::from_bytes(*key).get_public_key())))
+    }
+
+    /// Generates the key if its file does not exist. It is not among the files of `hosts/NAME`, which are caches.
+    pub(crate) fn load_host_key(&self, host_name: &str) -> Result<ControlKey> {
+        let path = self.get_host_key_path(host_name);
+        if !path.exists() {
+            save_json(&path, &HostKeyFile { secret_key: generate_random_bytes() }, 0o600)?;
+        }
+        check_private_mode(&path, &path.metadata()?)?;
+        Ok(ControlKey::from_bytes(load_json::<HostKeyFile>(&path)?.secret_key))
+    }
+
+    pub fn get_host_key_path(&self, host_name: &str) -> PathBuf {
+        self.path().join(format!("keys/host-{host_name}.key"))
     }
 
     pub fn load_release_key(&self) -> Result<ReleaseKey> {

@@ -50,6 +50,9 @@ pub struct Layout {
     /// The most enclaves of members and standbys that a command gives one host.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub enclave_limit: Option<usize>,
+    /// Empty in a local cluster, and until every daemon is of release 0.4.0 or later.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) host_keys: crate::control::HostKeys,
     /// The operator's signature on the other fields, so that no host can forge a layout.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signature: Option<crate::ValueSignature>,
@@ -184,6 +187,7 @@ impl Layout {
     pub(crate) fn has_same_plan(&self, other: &Self) -> bool {
         (self.standby_policy, &self.arrays) == (other.standby_policy, &other.arrays)
             && (self.enclave_limit, &self.spare_addresses) == (other.enclave_limit, &other.spare_addresses)
+            && self.host_keys == other.host_keys
     }
 
     /// Checks a layout that another process has sent.

@@ -122,7 +122,10 @@ impl ClusterDirectory {
         // Only a failed handshake shows that another program has taken the port.
         let Ok(keyring) = Keyring::load_for_operator(self) else { return Ok(true) };
         let client = HostClient { host, keyring, volume_id: None };
-        match client.send_request::<Option<Layout>>(Request::GetLayout { known_generation: u64::MAX }) {
+        match client.send_request::<Option<Layout>>(Request::GetLayout {
+            known_generation: u64::MAX,
+            is_header_only: false,
+        }) {
             Ok(_) => Ok(true),
             Err(error) if matches!(error.downcast_ref(), Some(ChannelError::Handshake)) => Ok(false),
             Err(_) => is_listening(&client.host),

@@ -25,6 +25,7 @@ mod sector;
 mod sign;
 mod simulate;
 mod status;
+mod trust_host;
 mod up;
 mod upgrade;
 
@@ -54,6 +55,8 @@ pub enum Command {
     Keygen(keygen::Arguments),
     /// Replace the control or status key on running hosts
     RotateKey(rotate_key::Arguments),
+    /// Accept the new key of a reinstalled host
+    TrustHost(trust_host::Arguments),
     /// Sign an enclave binary with the release key
     Sign(sign::Arguments),
     /// Run this machine's enclaves for a deployment
@@ -107,6 +110,7 @@ impl Command {
             Self::Nbd(arguments) => nbd::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::RotateKey(arguments) => rotate_key::run(arguments),
+            Self::TrustHost(arguments) => trust_host::run(arguments),
             Self::Sign(arguments) => sign::run(arguments),
             Self::Host(arguments) => host::run(arguments),
             Self::Create(arguments) => create::run(arguments),

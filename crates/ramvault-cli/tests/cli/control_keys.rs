@@ -122,7 +122,6 @@ fn a_majority_of_a_stale_hosts_file_cannot_fork_the_keys() {
 }
 
 #[test]
-#[should_panic(expected = "both rotations succeeded")]
 fn a_stale_hosts_file_cannot_fork_the_keys_of_hosts_without_a_volume() {
     let TestDeployment { directory, mut hosts } = TestDeployment::start(&DOMAINS, "");
     let stale = copy_directory(directory.path(), "control.key");
@@ -413,9 +412,7 @@ fn a_rotation_names_a_host_whose_restart_would_restore_the_old_key() {
     wait_until("the host saves the keys", || get_key_generation(&hosts[0]) == 1);
 }
 
-/// Open: see journal/bugs/rotation-waits-repeatedly-for-a-dead-host.md.
 #[test]
-#[should_panic(expected = "connections to the silent host")]
 fn a_rotation_does_not_wait_for_a_silent_host_in_every_step() {
     /// The first query, the claim and the commit.
     const MAX_CONNECTION_COUNT: usize = 3;
@@ -436,4 +433,31 @@ fn a_rotation_does_not_wait_for_a_silent_host_in_every_step() {
         "{} connections to the silent host",
         connections.len()
     );
+}
+
+#[test]
+fn a_host_with_a_new_key_is_refused_until_the_operator_trusts_it() {
+    let (cluster, mut hosts) = start_cluster();
+    let monitor = copy_directory(cluster.directory(), "status.key");
+    assert_success(run_command(monitor.path(), &["status"]));
+    hosts[0].kill();
+    hosts[0].remove_state();
+    fs::remove_file(hosts[0].directory().get_host_key_path("h0")).unwrap();
+    assert_refusal(cluster.run(&["trust-host", "h0"]), "does not answer");
+    hosts[0].start();
+    for directory in [cluster.directory(), monitor.path()] {
+        wait_until("status names the remedy", || {
+            String::from_utf8_lossy(&run_command(directory, &["status"]).stdout)
+                .contains("`ramvault trust-host h0`")
+        });
+    }
+    assert_refusal(cluster.run(&["restart-host", "h0", "--undrain"]), "trust-host h0");
+    let output = String::from_utf8(assert_success(cluster.run(&["trust-host", "H0"]))).unwrap();
+    let fingerprint = output.split([' ', ';']).nth(5).unwrap();
+    assert!(
+        fs::read_to_string(hosts[0].directory().get_log_path("h0")).unwrap().contains(fingerprint),
+        "{output}"
+    );
+    cluster.wait_until_healthy();
+    assert_success(run_command(monitor.path(), &["status"]));
 }

@@ -71,6 +71,7 @@ impl Cluster {
         // Another command's generation makes a host drop the ports that it had reserved for this one.
         layout.check_addresses().context(CONFLICT_MESSAGE)?;
         self.claim_added_memory(base, &layout, status)?;
+        layout.host_keys = self.hosts.collect_host_keys(&layout.host_keys);
         layout.generation += 1;
         let layout = Arc::new(layout);
         let decided = self.decide_layout(base, Some(layout.clone()), status)?;

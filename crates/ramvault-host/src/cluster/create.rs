@@ -315,6 +315,7 @@ impl HostSet {
             }
         };
         let mut layout = Layout {
+            host_keys: self.collect_host_keys(&Default::default()),
             volume_id,
             generation: 1,
             signer_cpus: cpu_plan.as_ref().map(CpuPlan::get_signer_cpus).unwrap_or_default(),

@@ -1,5 +1,6 @@
 //! Requests to several hosts at once.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,8 @@ pub(super) struct HostSet {
     pub deployment: Deployment,
     pub keyring: Arc<Keyring>,
     pub volume_id: Option<ArrayId>,
+    /// The hosts that `create_clients` omits, each with the error of the request that it left unanswered.
+    pub silent_hosts: BTreeMap<String, String>,
 }
 
 pub(crate) struct DirectoryLock(File);
@@ -36,7 +39,13 @@ impl HostSet {
     pub fn load(directory: &ClusterDirectory, volume_id: Option<ArrayId>) -> Result<Self> {
         let deployment = Deployment::load(&directory.get_deployment_path())?;
         let keyring = Keyring::load_for_operator(directory)?;
-        Ok(Self { directory: directory.clone(), deployment, keyring, volume_id })
+        Ok(Self {
+            directory: directory.clone(),
+            deployment,
+            keyring,
+            volume_id,
+            silent_hosts: BTreeMap::new(),
+        })
     }
 
     pub fn create_client(&self, host: &HostConfig) -> HostClient {
@@ -47,7 +56,7 @@ impl HostSet {
         self.deployment
             .hosts
             .iter()
-            .filter(|host| filter(host))
+            .filter(|host| filter(host) && !self.silent_hosts.contains_key(&host.name))
             .map(|host| self.create_client(host))
             .collect()
     }
@@ -85,7 +94,7 @@ impl HostSet {
     pub fn query_verified_layouts(&self, timeout: Duration) -> ReportedLayouts {
         let results = query_hosts(self.create_clients(|_| true), timeout, |client| {
             let layout: Option<Arc<Layout>> =
-                client.send_request(Request::GetLayout { known_generation: 0 })?;
+                client.send_request(Request::GetLayout { known_generation: 0, is_header_only: false })?;
             let layout = layout.context("the host has no layout")?;
             layout.validate().and_then(|()| client.keyring.verify_layout(&layout))?;
             Ok((client.host.name.clone(), layout))

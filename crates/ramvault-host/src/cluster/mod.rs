@@ -9,6 +9,7 @@ mod convert;
 mod create;
 mod dead_members;
 mod erase;
+mod host_keys;
 mod host_set;
 mod margin;
 mod memory_claims;
@@ -89,6 +90,7 @@ impl Cluster {
     }
 
     fn new(hosts: HostSet, layout: Arc<Layout>) -> Self {
+        hosts.keyring.set_host_keys(&layout.host_keys);
         Self { hosts, layout: Mutex::new(layout), standby_hosts: Mutex::default() }
     }
 
@@ -115,6 +117,12 @@ impl Cluster {
 
     /// Asks every host. It never attaches, and reports whatever does not answer in time as unreachable.
     pub fn get_status(&self) -> ClusterStatus {
+        let (previous, status) = (self.get_layout(), self.collect_status());
+        // The directory's layout may predate a `trust-host`, and so have refused that host.
+        if self.get_layout().host_keys == previous.host_keys { status } else { self.collect_status() }
+    }
+
+    fn collect_status(&self) -> ClusterStatus {
         let sources = StatusSources {
             clients: self.hosts.create_clients(|_| true),
             own_host: None,
@@ -175,6 +183,7 @@ impl Cluster {
         if !layout.is_newer_than(&current) {
             return Ok(());
         }
+        self.hosts.keyring.set_host_keys(&layout.host_keys);
         *current = layout;
         save_layout(&self.hosts, &current)
     }

@@ -16,7 +16,8 @@ use serde::de::DeserializeOwned;
 use super::{Cluster, HostSet};
 use crate::agreement::is_majority;
 use crate::control::{
-    Access, Claim, Digest, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey, Request, get_requester, query_hosts,
+    Access, ChannelError, Claim, Digest, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey, Request,
+    get_requester, query_hosts,
 };
 use crate::files::{remove_path, save_json, try_lock_file};
 use crate::keys::PendingRotation;
@@ -45,7 +46,8 @@ impl Cluster {
             try_lock_file(&directory.get_rotation_path().with_extension("lock"))?.with_context(|| {
                 format!("another `ramvault rotate-key` is running in {}", directory.path().display())
             })?;
-        let hosts = HostSet::load(directory, None)?;
+        let mut hosts = HostSet::load(directory, None)?;
+        hosts.exclude_silent_hosts();
         hosts.query_claims()?;
         let mut replaced_keys = match directory.find_pending_rotation()? {
             Some(pending) if hosts.can_complete(&pending) => hosts.complete_rotation(pending)?,
@@ -63,8 +65,9 @@ impl Cluster {
             digests.truncate(MAX_ENDORSED_DIGEST_COUNT);
             replaced_keys = hosts.complete_rotation(hosts.begin_rotation(&kinds, digests)?)?;
         }
-        let mut host_errors = hosts.query_claims()?.1;
-        host_errors.extend(hosts.describe_unlisted_hosts());
+        let unlisted_errors = hosts.describe_unlisted_hosts();
+        hosts.silent_hosts.clear();
+        let host_errors = [hosts.query_claims()?.1, unlisted_errors].concat();
         let KeySet { generation, control_key, .. } = hosts.keyring.get_current_keys();
         let control_key_fingerprint = control_key.get_fingerprint();
         Ok(RotationReport { generation, control_key_fingerprint, replaced_keys, host_errors })
@@ -72,6 +75,27 @@ impl Cluster {
 }
 
 impl HostSet {
+    /// Each later step would wait for these hosts again, while the old key stays valid. No step takes a missing answer
+    /// for consent, so the rotation runs as if they stayed off until its end.
+    fn exclude_silent_hosts(&mut self) {
+        let results = query_hosts(self.create_clients(|_| true), ROTATION_TIMEOUT, |client| {
+            client.send_request::<Option<Claim>>(Request::GetRotationClaim)
+        });
+        let errors = self
+            .deployment
+            .hosts
+            .iter()
+            .zip(results)
+            .filter_map(|(host, result)| Some((host, result.err()?)));
+        let timeouts =
+            errors.filter(|(_, error)| matches!(error.downcast_ref(), Some(ChannelError::Timeout)));
+        self.silent_hosts = timeouts.map(|(host, error)| (host.name.clone(), format!("{error:#}"))).collect();
+    }
+
+    fn describe_errors(&self, errors: &[anyhow::Error]) -> Vec<String> {
+        errors.iter().map(|error| format!("{error:#}")).chain(self.silent_hosts.values().cloned()).collect()
+    }
+
     /// Returns the responses of all hosts that give one, and the errors of the others.
     fn broadcast_request<T: DeserializeOwned + Send + 'static>(
         &self,
@@ -88,7 +112,7 @@ impl HostSet {
     fn query_claims(&self) -> Result<(u64, Vec<String>)> {
         let (claims, errors) = self.broadcast_request::<Option<Claim>>(|| Request::GetRotationClaim);
         self.keyring.select_key(Access::Change)?;
-        let errors = describe_errors(&errors);
+        let errors = self.describe_errors(&errors);
         ensure!(!claims.is_empty(), "no host answers: {}", errors.join("; "));
         Ok((claims.iter().flatten().map(|claim| claim.ballot).max().unwrap_or(0), errors))
     }
@@ -119,7 +143,8 @@ impl HostSet {
     }
 
     pub(super) fn query_layouts(&self) -> Vec<Layout> {
-        let layouts: Vec<Option<_>> = self.broadcast_request(|| Request::GetLayout { known_generation: 0 }).0;
+        let layouts: Vec<Option<_>> =
+            self.broadcast_request(|| Request::GetLayout { known_generation: 0, is_header_only: false }).0;
         layouts.into_iter().flatten().collect()
     }
 
@@ -195,7 +220,8 @@ impl HostSet {
                 Ok((client.host.name.clone(), client.send_request::<Claim>(request)?))
             }));
         if let Err(error) = self.check_claims(&claims, layout.as_ref()) {
-            let causes = String::from_iter(describe_errors(&errors).iter().map(|cause| format!("; {cause}")));
+            let causes =
+                String::from_iter(self.describe_errors(&errors).iter().map(|cause| format!("; {cause}")));
             bail!("{error}; the keys are unchanged{causes}");
         }
         // A contested rotation asks every host of the layout, so no other may be the only one to commit. The
@@ -213,24 +239,33 @@ impl HostSet {
         ensure!(
             self.is_committed(key_set),
             "no host confirmed the rotation; keep this directory, and run the command again: {}",
-            describe_errors(&errors).join("; ")
+            self.describe_errors(&errors).join("; ")
         );
         Ok(())
     }
 
-    /// Two directories may list different hosts, so only the layout makes their quorums intersect.
+    /// Two directories may list different hosts, so only the layout makes their quorums intersect. Without one, the
+    /// hosts' own files do.
     fn check_claims(&self, claims: &[(String, Claim)], layout: Option<&Layout>) -> Result<()> {
-        let host_count = self.deployment.hosts.len();
         let is_contested = claims.iter().any(|(_, claim)| claim.is_contested);
-        let required_count = if is_contested { host_count } else { host_count / 2 + 1 };
-        ensure!(
-            claims.len() >= required_count,
-            "only {} of {host_count} hosts agreed to the rotation, and it needs {required_count}{}",
-            claims.len(),
-            if is_contested { ", because another rotation has started" } else { "" },
-        );
-        let Some(layout) = layout else { return Ok(()) };
         let names = BTreeSet::from_iter(claims.iter().map(|(name, _)| name.as_str()));
+        let check_list = |hosts: Vec<String>, source: &str| {
+            let (host_count, claim_count) =
+                (hosts.len(), hosts.iter().filter(|host| names.contains(host.as_str())).count());
+            let required_count = if is_contested { host_count } else { host_count / 2 + 1 };
+            ensure!(
+                claim_count >= required_count,
+                "only {claim_count} of {host_count} hosts{source} agreed to the rotation, and it needs {required_count}{}",
+                if is_contested { ", because another rotation has started" } else { "" },
+            );
+            Ok(())
+        };
+        check_list(self.deployment.hosts.iter().map(|host| host.name.clone()).collect(), "")?;
+        let Some(layout) = layout else {
+            // A daemon of release 0.3.0 refuses the request.
+            let mut lists = self.broadcast_request(|| Request::ListHosts).0.into_iter();
+            return lists.try_for_each(|hosts| check_list(hosts, " in a host's own hosts.toml"));
+        };
         let missing_hosts = &list_layout_hosts(layout) - &names;
         ensure!(
             if is_contested { missing_hosts.is_empty() } else { is_majority(layout, names.into_iter()) },
@@ -258,8 +293,4 @@ fn split_results<T>(results: Vec<Result<T>>) -> (Vec<T>, Vec<anyhow::Error>) {
         }
     }
     (responses, errors)
-}
-
-fn describe_errors(errors: &[anyhow::Error]) -> Vec<String> {
-    errors.iter().map(|error| format!("{error:#}")).collect()
 }

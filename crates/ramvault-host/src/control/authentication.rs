@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::ticket::Ticket;
 use super::{
-    Access, ChannelError, ControlChannel, Digest, Envelope, HANDSHAKE_TIMEOUT, KeySet, Keyring, PublicKey,
-    REQUEST_TIMEOUT, Request,
+    Access, ChannelError, ControlChannel, Digest, Envelope, HANDSHAKE_TIMEOUT, HostProof, KeySet, Keyring,
+    PublicKey, REQUEST_TIMEOUT, Request,
 };
 
 /// The most that an unauthenticated peer can make the other side buffer. It fits a whole key chain.
@@ -42,10 +42,13 @@ struct HostHello {
     /// False from release 0.3.0, which would count `OpenSession` as a refused connection.
     #[serde(default)]
     has_controller: bool,
+    host_proof: Option<HostProof>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct CallerHello {
+    /// Only with `OpenSession`, for the host that it names.
+    host_proof: Option<HostProof>,
     key_sets: Vec<KeySet>,
     requester: String,
     key: PublicKey,
@@ -131,6 +134,7 @@ impl HostConnection {
         let fields = [channel.handshake_hash(), hello.host_name.as_bytes()].concat();
         keyring.verify_host(&hello.signatures, &fields)?;
         ensure!(hello.host_name == host_name, "this address belongs to host {}", hello.host_name);
+        keyring.check_host_proof(hello.host_proof, channel.handshake_hash(), host_name)?;
         Ok(Self { channel, key_generation: hello.key_generation, has_controller: hello.has_controller })
     }
 
@@ -143,14 +147,18 @@ impl HostConnection {
         timeout: Duration,
     ) -> Result<ControlChannel> {
         let Self { mut channel, key_generation, has_controller } = self;
-        let is_session = matches!(envelope.request, Request::OpenSession { .. });
-        ensure!(has_controller || !is_session, "its daemon is of release 0.3.0");
+        let mut host_proof = None;
+        if let Request::OpenSession { host_name } = &envelope.request {
+            ensure!(has_controller, "its daemon is of release 0.3.0");
+            host_proof = keyring.create_host_proof(channel.handshake_hash(), host_name);
+        }
         channel.reset_timeout(timeout);
         let bytes = serde_json::to_vec(envelope)?;
         let key = keyring.select_key(access)?;
         let (requester, envelope_digest) = (get_requester(), Digest::compute(&bytes));
         let fields = encode_request_fields(channel.handshake_hash(), envelope_digest, &requester);
         let result = channel.send_json(&CallerHello {
+            host_proof,
             key_sets: keyring.get_key_sets_after(key_generation),
             requester,
             key: PublicKey::from_secret(&key),
@@ -218,6 +226,7 @@ pub(super) fn send_host_hello(
         key_sets: keyring.get_key_sets_after(known_generation),
         signatures: platform_key.iter().map(|key| key.sign_bytes(ControlStatement::Host, &fields)).collect(),
         has_controller: true,
+        host_proof: keyring.create_host_proof(channel.handshake_hash(), host_name),
     })
 }
 
@@ -264,5 +273,11 @@ fn receive_signed_request(
     if Digest::compute(&bytes) != hello.envelope_digest {
         return Err(create_refusal("the signature is for another request"));
     }
-    Ok((Caller { requester, key: hello.key }, serde_json::from_slice(&bytes)?))
+    let envelope: Envelope = serde_json::from_slice(&bytes)?;
+    if let Request::OpenSession { host_name } = &envelope.request
+        && keyring.check_host_proof(hello.host_proof, channel.handshake_hash(), host_name).is_err()
+    {
+        return Err(create_refusal("the layout lists another key for its host; see `ramvault status`"));
+    }
+    Ok((Caller { requester, key: hello.key }, envelope))
 }

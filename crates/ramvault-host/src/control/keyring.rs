@@ -1,11 +1,13 @@
 //! The keys of one command or one host: the cluster's key chain, and the secret keys that it holds.
 
+mod host_keys;
 mod host_state;
 mod signed_value;
 
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, bail, ensure};
+pub(crate) use host_keys::{HostKeys, HostProof};
 pub(crate) use host_state::Claim;
 use host_state::HostState;
 use parking_lot::Mutex;
@@ -24,6 +26,9 @@ pub(crate) struct Keyring {
     has_control_key: bool,
     /// A host's platform key, or an operator's control and status keys.
     secret_keys: Mutex<Vec<ControlKey>>,
+    /// Identifies a host. A command has none.
+    own_key: Option<ControlKey>,
+    known_hosts: Mutex<host_keys::KnownHosts>,
     state: Mutex<State>,
 }
 
@@ -51,6 +56,8 @@ impl Keyring {
             verified_platform_key: OnceLock::new(),
             has_control_key: !is_read_only,
             secret_keys: Mutex::new(vec![secret_key]),
+            own_key: None,
+            known_hosts: Mutex::default(),
             state: Mutex::new(State { chain: file.get_key_chain(), host: None }),
         }))
     }

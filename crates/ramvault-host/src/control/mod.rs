@@ -22,7 +22,7 @@ pub(crate) use channel::{ChannelError, ControlChannel};
 pub(crate) use client::{HostClient, query_hosts};
 pub(crate) use key_chain::{Digest, KeyChain, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey};
 pub use keyring::ValueSignature;
-pub(crate) use keyring::{Claim, Keyring};
+pub(crate) use keyring::{Claim, HostKeys, HostProof, Keyring};
 use ramvault_channel::{Evidence, Measurement, MinReleaseOrder, ReleaseCertificate};
 use ramvault_protocol::{ArrayId, NodeKey};
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,14 @@ pub(crate) enum Request {
     /// [`HostReport`].
     GetStatus { known_generation: u64 },
     /// `Option<Layout>`: the host's layout, if it is newer. A host without a volume may ask too.
-    GetLayout { known_generation: u64 },
+    /// With `is_header_only`, an `Option<LayoutHeader>`. Release 0.3.0 sends the layout, which has the same fields.
+    GetLayout {
+        known_generation: u64,
+        #[serde(default)]
+        is_header_only: bool,
+    },
+    /// `Vec<String>`: the names in the host's `hosts.toml`.
+    ListHosts,
     /// [`HostReport`], up to 4 s old and without a layout.
     GetRecentStatus,
     /// `Vec<SlotStatus>`, without waiting for the enclaves of `silent_slots`.
@@ -112,6 +119,7 @@ impl Request {
         match self {
             Self::GetStatus { .. }
             | Self::GetLayout { .. }
+            | Self::ListHosts
             | Self::SurveyMembers { .. }
             | Self::ProbePeer { .. }
             | Self::GetSlotStatuses { .. }
@@ -128,7 +136,13 @@ impl Request {
 
     /// Keys belong to the hosts, not to a volume, and their rotation starts and stops no enclave.
     pub fn is_rotation(&self) -> bool {
-        matches!(self, Self::GetRotationClaim | Self::ClaimRotation { .. } | Self::CommitRotation { .. })
+        matches!(
+            self,
+            Self::ListHosts
+                | Self::GetRotationClaim
+                | Self::ClaimRotation { .. }
+                | Self::CommitRotation { .. }
+        )
     }
 
     /// Returns the name of the variant.
@@ -143,6 +157,13 @@ impl Request {
             _ => String::new(),
         }
     }
+}
+
+/// A host's claim about its layout. Only the layout itself is signed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct LayoutHeader {
+    pub volume_id: ArrayId,
+    pub generation: u64,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -141,7 +141,7 @@ fn the_status_key_and_a_hosts_keys_read_but_change_nothing() {
     for keyring in [&monitor, &fixture.host] {
         let (address, server) = fixture.start_server();
         create_client(address, keyring)
-            .send_request::<()>(Request::GetLayout { known_generation: 0 })
+            .send_request::<()>(Request::GetLayout { known_generation: 0, is_header_only: false })
             .unwrap();
         server.join().unwrap().unwrap();
 
@@ -386,13 +386,42 @@ fn a_new_public_key_file_replaces_a_lost_key() {
     assert_eq!(load_host(&directory).get_chain(), other.operator.get_chain());
 }
 
+/// Lists the key of `fixture.host` for `name` in `keyring`.
+fn list_host_key(fixture: &Fixture, keyring: &Keyring, name: &str) {
+    let (address, _server) = fixture.start_server();
+    create_client(address, &fixture.operator).send_request::<()>(Request::GetRecentStatus).unwrap();
+    keyring.set_host_keys(
+        &[(name.to_owned(), fixture.operator.get_proved_key(LOCAL_HOST_NAME).flatten().unwrap())].into(),
+    );
+}
+
 #[test]
-#[should_panic(expected = "another host's files answered")]
 fn a_host_cannot_answer_in_the_name_of_another() {
     let mut fixture = Fixture::new();
+    list_host_key(&fixture, &fixture.operator, LOCAL_HOST_NAME);
     let directory = copy_keys(&fixture.root, "other", &["platform.key", "control.pub"]);
+    let send_request = |fixture: &Fixture| {
+        create_client(fixture.start_server().0, &fixture.operator)
+            .send_request::<()>(Request::GetRecentStatus)
+    };
+    send_request(&fixture).unwrap();
     fixture.host = Keyring::load_for_host(&directory, "other").unwrap();
-    let (address, _server) = fixture.start_server();
-    let result = create_client(address, &fixture.operator).send_request::<()>(Request::GetRecentStatus);
-    assert!(result.is_err(), "another host's files answered for host {LOCAL_HOST_NAME}");
+    assert!(format!("{:#}", send_request(&fixture).unwrap_err()).contains("has the host key"));
+    std::fs::write(directory.get_host_key_path("other"), "").unwrap();
+    fixture.host = Keyring::load_for_host(&directory, "other").unwrap();
+    assert!(format!("{:#}", send_request(&fixture).unwrap_err()).contains("has no host key"));
+}
+
+#[test]
+fn a_host_cannot_report_in_the_name_of_another() {
+    let fixture = Fixture::new();
+    list_host_key(&fixture, &fixture.host, "listed");
+    let other =
+        Keyring::load_for_host(&copy_keys(&fixture.root, "other", &["platform.key", "control.pub"]), "other")
+            .unwrap();
+    let open_session =
+        |keyring, name| create_client(fixture.start_server().0, keyring).open_session(name).map(drop);
+    open_session(&fixture.host, "listed").unwrap();
+    open_session(&other, "other").unwrap();
+    assert!(format!("{:#}", open_session(&other, "listed").unwrap_err()).contains("lists another key"));
 }

@@ -76,6 +76,7 @@ impl Host {
         let lock = HostLock::acquire(directory, &config.name)?;
 
         let keyring = Keyring::load_for_host(directory, &config.name)?;
+        let host_key = keyring.get_own_fingerprint();
         directory.check_geometry(&config.name)?;
         directory.check_enclave_releases(&config.name)?;
 
@@ -89,7 +90,7 @@ impl Host {
         let service =
             Arc::new(Service::new(directory.clone(), deployment, config, address.ip(), keyring, supervisor)?);
         service.resume_slots()?;
-        tracing::info!(name, %address, "host started");
+        tracing::info!(name, %address, host_key, "host started");
 
         let is_stopping = Arc::new(AtomicBool::new(false));
         let metrics_listener = metrics_server.as_ref().map(MetricsServer::get_listener);

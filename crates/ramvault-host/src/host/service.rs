@@ -6,6 +6,7 @@ mod drained_peers;
 mod erased_volumes;
 mod healing;
 mod health;
+mod layout_query;
 mod maintenance;
 mod replaced_members;
 mod reservation;
@@ -19,7 +20,7 @@ use std::fs::File;
 use std::net::{IpAddr, TcpStream};
 use std::sync::Arc;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use creation::Creation;
@@ -32,8 +33,8 @@ use serde_json::{Value, to_value};
 use crate::agreement::Acceptor;
 use crate::builds::StagedExecutable;
 use crate::control::{
-    Access, Admission, Caller, ChangeRequest, ChannelError, Envelope, Keyring, REQUEST_TIMEOUT, Request,
-    accept_request, generate_random_id,
+    Access, Admission, Caller, ChangeRequest, ChannelError, Envelope, HostKeys, Keyring, LayoutHeader,
+    REQUEST_TIMEOUT, Request, accept_request, generate_random_id,
 };
 use crate::files::{load_json, remove_path};
 use crate::probe::{CHECK_TIMEOUT, run_probes};
@@ -70,7 +71,6 @@ pub(super) struct Service {
     drained_peers_save_lock: Mutex<()>,
     /// Serializes everything that starts or stops enclaves. Status requests do not take it.
     change_lock: Mutex<()>,
-    next_peer_index: AtomicUsize,
     /// The host started without a state file, and has not learned yet whether the cluster has a volume.
     is_bootstrapping: AtomicBool,
     exit_request: OnceLock<()>,
@@ -110,7 +110,6 @@ impl Service {
             boot_id: read_boot_id()?,
             instance_id: generate_random_id(),
             change_lock: Mutex::default(),
-            next_peer_index: AtomicUsize::new(0),
             is_bootstrapping: AtomicBool::new(true),
             exit_request: OnceLock::new(),
         })
@@ -244,7 +243,19 @@ impl Service {
             Request::ProbePeer { peer_name, ports } => to_value(self.probe_peer(&peer_name, &ports)?),
             Request::OpenProbePorts { check_id, count } => to_value(self.open_probe_ports(check_id, count)?),
             Request::ProbeAddresses { probes } => to_value(run_probes(&probes, CHECK_TIMEOUT)?),
-            Request::GetLayout { known_generation } => to_value(get_newer_layout(known_generation)),
+            Request::GetLayout { known_generation, is_header_only: false } => {
+                to_value(get_newer_layout(known_generation))
+            }
+            Request::GetLayout { known_generation, is_header_only: true } => {
+                let layout = get_newer_layout(known_generation);
+                to_value(layout.map(|layout| LayoutHeader {
+                    volume_id: layout.volume_id,
+                    generation: layout.generation,
+                }))
+            }
+            Request::ListHosts => {
+                to_value(Vec::from_iter(self.load_deployment().hosts.into_iter().map(|host| host.name)))
+            }
             Request::HasBuild { measurement } => to_value(self.directory.has_executable(measurement)),
             Request::InstallBuild => {
                 to_value(self.directory.commit_executable(upload.expect("a build follows the request")?)?)
@@ -336,6 +347,7 @@ impl Service {
             removal_result = removal_result.and(remove_path(&state_path));
         }
         *self.layout.lock() = None;
+        self.keyring.set_host_keys(&HostKeys::new());
         self.release_memory();
         *self.creation.lock() = Creation::default();
         self.supervisor.stop_all()?;

@@ -115,7 +115,8 @@ impl HostSet {
 fn query_signed_layouts(client: &HostClient) -> Result<(String, Vec<Layout>)> {
     // The proposal comes first, because the host forgets it when it becomes the layout.
     let proposal = client.send_request::<Acceptor>(Request::GetVotes)?.get_accepted_layout().cloned();
-    let layout: Option<Layout> = client.send_request(Request::GetLayout { known_generation: 0 })?;
+    let layout: Option<Layout> =
+        client.send_request(Request::GetLayout { known_generation: 0, is_header_only: false })?;
     Ok((client.host.name.clone(), proposal.into_iter().chain(layout).collect()))
 }
 

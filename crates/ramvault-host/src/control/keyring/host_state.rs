@@ -99,6 +99,13 @@ impl Keyring {
             verified_platform_key: Default::default(),
             has_control_key: false,
             secret_keys: Mutex::new(vec![platform_key]),
+            own_key: directory
+                .load_host_key(host_name)
+                .inspect_err(|error| {
+                    tracing::error!(error = format!("{error:#}"), "the host has no key of its own")
+                })
+                .ok(),
+            known_hosts: Mutex::default(),
             state: Mutex::new(State { chain, host: Some(host) }),
         }))
     }

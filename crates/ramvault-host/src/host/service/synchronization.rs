@@ -1,25 +1,24 @@
 //! Keeps a host's layout equal to the cluster's newest, without an operator's command.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use ramvault_control::Report;
 
 use super::Service;
 use super::creation::Creation;
 use crate::agreement::Acceptor;
-use crate::control::{HostClient, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::control::{HostClient, REQUEST_TIMEOUT};
 use crate::files::save_json_with_checksum;
-use crate::layout::ReportedLayouts;
 use crate::{Deployment, HostConfig, Layout};
 
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Hosts asked per round, so that the cost of a round does not grow with the cluster.
 const PEERS_PER_ROUND: usize = 3;
+/// Hosts asked at a daemon's start.
+const MAX_SAMPLE_SIZE: usize = 32;
 
 impl Service {
     /// A file that is damaged, or was restored from another volume, counts as missing. The other hosts have copies.
@@ -50,7 +49,7 @@ impl Service {
         let saved = saved.or_else(|| {
             self.deployment.local.then(|| self.load_saved_layout(&self.directory.get_layout_path()))?
         });
-        let newest = self.fetch_newer_layout(saved.as_deref(), usize::MAX, PEER_TIMEOUT).or(saved);
+        let newest = self.fetch_newer_layout(saved.as_deref(), MAX_SAMPLE_SIZE, PEER_TIMEOUT).or(saved);
         let guard = self.change_lock.lock();
         self.is_layout_unconfirmed.store(newest.is_some(), Relaxed);
         self.resume_drain()?;
@@ -61,11 +60,11 @@ impl Service {
         Ok(())
     }
 
-    /// Lets voters leave once half of the other hosts have no newer layout than the one that this daemon resumed.
+    /// Lets voters leave once half of the hosts that it asks have no newer layout than the one that this daemon resumed.
     pub fn confirm_resumed_layout(&self) {
         if self.is_layout_unconfirmed.load(Relaxed)
             && let Some(layout) = self.get_layout()
-            && self.confirm_layout(&layout, |_| true)
+            && self.confirm_layout(&layout)
         {
             let _guard = self.change_lock.lock();
             self.is_layout_unconfirmed.store(false, Relaxed);
@@ -156,6 +155,7 @@ impl Service {
 
     /// The caller holds `change_lock`.
     fn apply_layout(&self, layout: Arc<Layout>) {
+        self.keyring.set_host_keys(&layout.host_keys);
         self.check_drain(&layout);
         self.acceptor.lock().advance_generation(layout.generation);
         *self.creation.lock() = Creation::default();
@@ -187,12 +187,13 @@ impl Service {
 
     fn catch_up(&self) {
         let current = self.get_layout();
-        let peer_count = match &current {
-            Some(_) => PEERS_PER_ROUND,
-            None if self.is_awaiting_volume() => usize::MAX,
-            None => return,
+        let sample_size = match &current {
+            None if !self.is_awaiting_volume() => return,
+            // Only the answers of all hosts show that there is no volume.
+            None if self.deployment.hosts.len() <= MAX_SAMPLE_SIZE => MAX_SAMPLE_SIZE,
+            _ => PEERS_PER_ROUND,
         };
-        let Some(newer) = self.fetch_newer_layout(current.as_deref(), peer_count, REQUEST_TIMEOUT) else {
+        let Some(newer) = self.fetch_newer_layout(current.as_deref(), sample_size, REQUEST_TIMEOUT) else {
             return;
         };
         let _guard = self.change_lock.lock();
@@ -208,14 +209,13 @@ impl Service {
         }
     }
 
-    /// Applies any layout newer than `current` that a host which `is_selected` accepts has. Returns whether there is none,
-    /// and at least half of those hosts have said so.
-    pub(super) fn confirm_layout(&self, current: &Arc<Layout>, is_selected: impl Fn(&str) -> bool) -> bool {
-        let mut clients = self.create_peer_clients();
-        clients.retain(|client| is_selected(&client.host.name));
-        let host_count = clients.len();
-        let (newer, answer_count) = self.query_newer_layout(Some(current), clients, PEER_TIMEOUT);
-        let Some(newer) = newer else { return 2 * answer_count >= host_count };
+    /// Applies any layout newer than `current` that a sample of the hosts has. Returns whether there is none, and at
+    /// least half of the sample have said so.
+    fn confirm_layout(&self, current: &Arc<Layout>) -> bool {
+        let answers = self.query_newer_layout(Some(current), MAX_SAMPLE_SIZE, PEER_TIMEOUT);
+        let Some(newer) = answers.newer_layout else {
+            return 2 * answers.without_newer_count >= answers.asked_count;
+        };
         let _guard = self.change_lock.lock();
         if self.get_layout().is_some_and(|layout| Arc::ptr_eq(current, &layout)) {
             self.apply_layout(newer);
@@ -223,89 +223,16 @@ impl Service {
         false
     }
 
-    /// Asks the next `peer_count` hosts. One of them is a controller that claims a newer layout, if any does.
     fn fetch_newer_layout(
         &self,
         current: Option<&Layout>,
-        peer_count: usize,
+        sample_size: usize,
         timeout: Duration,
     ) -> Option<Arc<Layout>> {
-        let mut clients = self.create_peer_clients();
-        let first_index =
-            self.next_peer_index.fetch_add(PEERS_PER_ROUND, Relaxed).checked_rem(clients.len())?;
-        clients.rotate_left(first_index);
-        let now = self.sessions.get_time();
-        let source = self.read_agent(|agent| agent.find_newer_plan_source(now).map(str::to_owned));
-        if let Some(index) = clients.iter().position(|client| Some(&client.host.name) == source.as_ref()) {
-            clients.swap(0, index);
-        }
-        clients.truncate(peer_count);
-        self.query_newer_layout(current, clients, timeout).0
-    }
-
-    /// Also returns the number of `clients` that gave a valid answer.
-    fn query_newer_layout(
-        &self,
-        current: Option<&Layout>,
-        mut clients: Vec<HostClient>,
-        timeout: Duration,
-    ) -> (Option<Arc<Layout>>, usize) {
-        let (volume_id, known_generation) =
-            (current.map(|layout| layout.volume_id), current.map_or(0, |layout| layout.generation));
-        clients.iter_mut().for_each(|client| client.volume_id = volume_id);
-        let results = query_hosts(clients, timeout, move |client| {
-            let layout: Option<Arc<Layout>> = client.send_request(Request::GetLayout { known_generation })?;
-            let check_layout =
-                |layout: &Arc<Layout>| layout.validate().and_then(|()| client.keyring.verify_layout(layout));
-            layout.iter().try_for_each(check_layout).inspect_err(|error| {
-                tracing::warn!(peer = client.host.name, error = format!("{error:#}"), "invalid layout");
-            })?;
-            Ok((client.host.name.clone(), layout))
-        });
-        if results.iter().all(|result| matches!(result, Ok((_, None)))) {
+        let answers = self.query_newer_layout(current, sample_size, timeout);
+        if answers.without_newer_count == answers.peer_count {
             self.is_bootstrapping.store(false, Relaxed);
         }
-        let answer_count = results.iter().flatten().count();
-        let layouts = results.into_iter().flatten().filter_map(|(name, layout)| Some((name, layout?)));
-        let is_newer =
-            |(_, layout): &(_, Arc<Layout>)| current.is_none_or(|current| layout.is_newer_than(current));
-        let layouts = ReportedLayouts(layouts.filter(is_newer).collect());
-        if let Some(current) = current {
-            return (layouts.find_newest(current.volume_id), answer_count);
-        }
-        let evidence = self.supervisor.collect_volume_evidence();
-        let confirmed = layouts.select_volume(|layout| evidence.confirms_layout(layout));
-        let layout = confirmed.or_else(|| {
-            let served = layouts.select_volume(|layout| self.is_volume_served(layout, &layouts));
-            served.filter(|layout| !evidence.contradicts_layout(layout))
-        });
-        (layout, answer_count)
-    }
-
-    /// Returns whether most slots of array 0 belong to, or vote on, hosts that report the volume of `layout`.
-    /// A host that missed `down` still reports its volume, but has a minority of the slots.
-    fn is_volume_served(&self, layout: &Layout, reported: &ReportedLayouts) -> bool {
-        let is_reporter =
-            |host: &str| reported.0.iter().any(|(name, other)| name == host && other.has_same_volume(layout));
-        let array = &layout.arrays[0];
-        let own_members = (0..).zip(&array.members).filter(|(_, member)| is_reporter(&member.host));
-        let mut slots: BTreeSet<u8> = own_members.map(|(slot, _)| slot).collect();
-        let is_majority = |slots: &BTreeSet<u8>| 2 * slots.len() > array.members.len();
-        if is_majority(&slots) {
-            return true;
-        }
-        let mut clients = self.create_peer_clients();
-        clients.retain(|client| is_reporter(&client.host.name));
-        clients.iter_mut().for_each(|client| client.volume_id = Some(layout.volume_id));
-        let results = query_hosts(clients, PEER_TIMEOUT, |client| {
-            Ok((client.host.name.clone(), client.send_request(Request::GetHeartbeat)?))
-        });
-        let heartbeats: BTreeMap<String, Report> = results.into_iter().flatten().collect();
-        slots.extend(array.standbys.iter().filter_map(|standby| {
-            let mut activities = heartbeats.get(&standby.host)?.slots.iter();
-            let occupant = activities.find(|slot| slot.port == standby.address.port())?;
-            occupant.stage.is_member().then_some(occupant.id.slot)
-        }));
-        is_majority(&slots)
+        answers.newer_layout
     }
 }

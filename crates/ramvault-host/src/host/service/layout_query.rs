@@ -1,0 +1,129 @@
+//! Asks other hosts for a newer layout. It is downloaded from one of them, however many have it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ramvault_control::Report;
+
+use super::Service;
+use super::synchronization::PEER_TIMEOUT;
+use crate::Layout;
+use crate::control::{HostClient, LayoutHeader, Request, generate_random_id, query_hosts};
+use crate::layout::ReportedLayouts;
+
+pub(super) struct LayoutAnswers {
+    pub newer_layout: Option<Arc<Layout>>,
+    /// The other hosts in `hosts.toml`.
+    pub peer_count: usize,
+    pub asked_count: usize,
+    /// The hosts that have answered that they have no newer layout.
+    pub without_newer_count: usize,
+}
+
+/// Omits the hosts that do not answer.
+fn query_headers(
+    clients: Vec<HostClient>,
+    known_generation: u64,
+    timeout: Duration,
+) -> Vec<(HostClient, Option<LayoutHeader>)> {
+    let results = query_hosts(clients, timeout, move |client| {
+        Ok((
+            client.clone(),
+            client.send_request(Request::GetLayout { known_generation, is_header_only: true })?,
+        ))
+    });
+    results.into_iter().flatten().collect()
+}
+
+/// Fails unless the host has a valid layout that is at least as new as it has claimed in `header`.
+fn download_layout(client: &HostClient, header: LayoutHeader) -> Result<Arc<Layout>> {
+    let layout: Option<Arc<Layout>> =
+        client.send_request(Request::GetLayout { known_generation: 0, is_header_only: false })?;
+    let layout = layout
+        .filter(|layout| layout.volume_id == header.volume_id && layout.generation >= header.generation);
+    let layout = layout.context("the host no longer has the layout that it has named")?;
+    layout.validate().and_then(|()| client.keyring.verify_layout(&layout)).map(|()| layout)
+}
+
+/// Returns the newest valid layout of each volume in `claims`, with the host that sent it.
+fn download_layouts(mut claims: Vec<(HostClient, LayoutHeader)>, timeout: Duration) -> ReportedLayouts {
+    claims.sort_by_key(|(_, header)| Reverse(header.generation));
+    let mut layouts = Vec::<(String, Arc<Layout>)>::new();
+    for (client, header) in claims {
+        if layouts.iter().all(|(_, layout)| layout.volume_id != header.volume_id) {
+            let peer = client.host.name.clone();
+            match query_hosts(vec![client], timeout, move |client| download_layout(client, header)).remove(0)
+            {
+                Ok(layout) => layouts.push((peer, layout)),
+                Err(error) => tracing::warn!(peer, error = format!("{error:#}"), "invalid layout"),
+            }
+        }
+    }
+    ReportedLayouts(layouts)
+}
+
+impl Service {
+    /// Asks `sample_size` random hosts. One of them is a controller that claims a newer layout, if any does.
+    pub(super) fn query_newer_layout(
+        &self,
+        current: Option<&Layout>,
+        sample_size: usize,
+        timeout: Duration,
+    ) -> LayoutAnswers {
+        let (mut clients, now) = (self.create_peer_clients(), self.sessions.get_time());
+        let source = self.read_agent(|agent| agent.find_newer_plan_source(now).map(str::to_owned));
+        clients
+            .sort_by_cached_key(|client| (Some(&client.host.name) != source.as_ref(), generate_random_id()));
+        let peer_count = clients.len();
+        clients.truncate(sample_size);
+        clients.iter_mut().for_each(|client| client.volume_id = current.map(|layout| layout.volume_id));
+        let asked_count = clients.len();
+        let answers = query_headers(clients, current.map_or(0, |layout| layout.generation), timeout);
+        let without_newer_count = answers.iter().filter(|(_, header)| header.is_none()).count();
+        let claims = answers.into_iter().filter_map(|(client, header)| Some((client, header?)));
+        let layouts = download_layouts(claims.collect(), timeout);
+        let newer_layout = match current {
+            Some(current) => {
+                layouts.find_newest(current.volume_id).filter(|layout| layout.is_newer_than(current))
+            }
+            None => {
+                let evidence = self.supervisor.collect_volume_evidence();
+                layouts.select_volume(|layout| evidence.confirms_layout(layout)).or_else(|| {
+                    let served = layouts.select_volume(|layout| self.is_volume_served(layout, timeout));
+                    served.filter(|layout| !evidence.contradicts_layout(layout))
+                })
+            }
+        };
+        LayoutAnswers { newer_layout, peer_count, asked_count, without_newer_count }
+    }
+
+    /// Returns whether most slots of array 0 belong to, or vote on, hosts that report the volume of `layout`.
+    /// A host that missed `down` still reports its volume, but has a minority of the slots.
+    fn is_volume_served(&self, layout: &Layout, timeout: Duration) -> bool {
+        let (array, mut clients) = (&layout.arrays[0], self.create_peer_clients());
+        clients.retain(|client| array.iter_hosts().any(|host| host == client.host.name));
+        clients.iter_mut().for_each(|client| client.volume_id = Some(layout.volume_id));
+        let reporters = query_headers(clients, 0, timeout).into_iter().filter(|(_, header)| header.is_some());
+        let reporters = Vec::from_iter(reporters.map(|(client, _)| client));
+        let is_reporter = |host: &str| reporters.iter().any(|client| client.host.name == host);
+        let own_members = (0..).zip(&array.members).filter(|(_, member)| is_reporter(&member.host));
+        let mut slots: BTreeSet<u8> = own_members.map(|(slot, _)| slot).collect();
+        let is_majority = |slots: &BTreeSet<u8>| 2 * slots.len() > array.members.len();
+        if is_majority(&slots) {
+            return true;
+        }
+        let results = query_hosts(reporters, PEER_TIMEOUT, |client| {
+            Ok((client.host.name.clone(), client.send_request(Request::GetHeartbeat)?))
+        });
+        let reports: BTreeMap<String, Report> = results.into_iter().flatten().collect();
+        slots.extend(array.standbys.iter().filter_map(|standby| {
+            let mut activities = reports.get(&standby.host)?.slots.iter();
+            let occupant = activities.find(|slot| slot.port == standby.address.port())?;
+            occupant.stage.is_member().then_some(occupant.id.slot)
+        }));
+        is_majority(&slots)
+    }
+}
