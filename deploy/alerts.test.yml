@@ -117,3 +117,20 @@ tests:
           - {labels: '{alertname="RamvaultMembersSlow"}', value: 1}
           - {labels: '{alertname="RamvaultSectorsDamaged"}', value: 1}
           - {labels: '{alertname="RamvaultCommitLatencyHigh"}', value: 1}
+  - name: one volume loses its signer, another disappears, and a third has never had a signer
+    interval: 1m
+    input_series:
+      - {series: 'ramvault_member_signer_connected{volume="v", slot="0"}', values: '1 1 0x10'}
+      - {series: 'ramvault_member_signer_connected{volume="v", slot="1"}', values: '1x4 0x7'}
+      - {series: 'ramvault_member_signer_connected{volume="x", slot="0"}', values: '0x12'}
+      - {series: 'ramvault_array_slots{volume="w", array="0", role="home"}', values: '13x4 stale'}
+      - {series: 'ramvault_member_voter{volume="w", array="0", role="home"}', values: '13x4 stale'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+      - expr: count by (alertname, volume) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="RamvaultSignerDisconnected", volume="v"}', value: 1}
+          - {labels: '{alertname="RamvaultVolumeMissing", volume="w"}', value: 1}

@@ -44,6 +44,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Host {{ $labels.instance }} does not answer."
+      # Every other rule of a volume is silent without its series. After `down`, this one ends within an hour.
+      - alert: RamvaultVolumeMissing
+        expr: count by (volume) (last_over_time(ramvault_array_slots[1h])) unless count by (volume) (ramvault_array_slots)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No host reports volume {{ $labels.volume }}."
+      - alert: RamvaultSignerDisconnected
+        expr: >-
+          max by (volume) (ramvault_member_signer_connected) == 0
+          and max by (volume) (max_over_time(ramvault_member_signer_connected[1h])) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The signer of volume {{ $labels.volume }} has disconnected."
       - alert: RamvaultMembersIsolated
         expr: sum by (instance) (ramvault_member_isolated) > 0
         for: 30s

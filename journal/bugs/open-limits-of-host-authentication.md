@@ -1,6 +1,6 @@
 # Three limits of the hosts' authentication (open)
 
-Argued by a model's reading of the documents. Each is reproduced by a test that is expected to fail.
+Argued by a model's reading of the documents. The first has since been closed by [a key per host](../host-keys.md), and the third by deleting shared keys.
 
 | limit | why it is open | test |
 |---|---|---|

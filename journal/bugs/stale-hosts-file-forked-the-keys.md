@@ -12,6 +12,6 @@ While the hosts have a volume, its layout counts too. A rotation needs claims fr
 
 Cost: a rotation waits while most of array 0's hosts are down. After a contest, a dead host must leave the layout, by `move --dead`, and not only `hosts.toml`.
 
-Hosts without a volume have no shared list, so there two directories that list different hosts can still fork. No data exists then, and the runbook for a lost key repairs it. `a_stale_hosts_file_cannot_fork_the_keys_of_hosts_without_a_volume` shows this, and is expected to fail.
+Hosts without a volume have no layout, and forked for another release. A rotation now needs the same quorum in the `hosts.toml` of each host that answers (`a_stale_hosts_file_cannot_fork_the_keys_of_hosts_without_a_volume`).
 
 The tests are `a_majority_of_a_stale_hosts_file_cannot_fork_the_keys` and `a_contested_rotation_needs_the_hosts_that_a_stale_hosts_file_lacks`.

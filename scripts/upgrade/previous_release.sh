@@ -63,6 +63,38 @@ check_enclaves_first() {
   upgrade_deployment upgrade_enclaves_first
 }
 
+# Usage: heal_between_releases NAME...
+# These hosts get the new daemon, and the others keep the old one. h1 to h5 are the new daemons' controllers.
+heal_between_releases() {
+  local name
+  host_names=("$@")
+  upgrade_hosts "$new"
+  for name in h1 h7; do
+    kill_host "$name"
+    wait_until "$new" status
+    if [[ " $* " == *" $name "* ]]; then start_host "$new" "$name"; else start_host "$old" "$name"; fi
+    wait_until query_status 'all(.arrays[].standbys[]; .is_free)'
+    wait_until "$new" status
+  done
+}
+
+# Usage: upgrade_some_hosts NAME...
+upgrade_some_hosts() {
+  start_hosts "$old"
+  wait_until "$old" create --arrays 2 --sectors "$SECTOR_COUNT" --grace-seconds 2 --enclave initial-enclave
+  "$old" bench --seconds 0 >/dev/null
+  run_under_load "$old" heal_between_releases "$@"
+  erase_volume "$new" --force
+}
+
+check_healing_with_new_controllers() {
+  upgrade_some_hosts h1 h2 h3 h4 h5
+}
+
+check_healing_with_old_controllers() {
+  upgrade_some_hosts h6 h7
+}
+
 # Only h1 has the new daemon, which adopts a hung member. An old daemon reports its replacement.
 check_move_of_hung_member() {
   local pid

@@ -1,0 +1,26 @@
+# A key per host
+
+## Problem
+
+Every host had only the platform key, so whoever had one disk and the network could answer `status` and `down` in another's name. With [controllers](controller.md), a forged report would not even need the network.
+
+## Options
+
+Argued, not measured.
+
+| where the public key comes from | verdict |
+|---|---|
+| The operator issues a certificate to each host | No. It needs a secret to travel to each machine, and an upgraded deployment would have none until someone did that |
+| An optional field in `hosts.toml` | No. Nobody would set it, and the hosts' copies of that file may differ |
+| A file of known hosts in each operator's directory | No. After a reinstallation, every operator and monitor would have to repair its own, and the hosts would have none |
+| The signed layout lists the key that a command first saw | Chosen. It needs no new step at installation or upgrade, and one `trust-host` reaches everyone |
+
+An [earlier entry](bugs/open-limits-of-host-authentication.md) rejected pinning at first use, because that contact crosses the attacker's network. It still protects against a host that is taken over later, and the log shows the key for a comparison.
+
+## Costs
+
+- A reinstalled host needs its key file, or one command. No design avoids that: without either, it has nothing that every other host lacks.
+- The key is in `keys/`, because everything in `hosts/NAME` may be deleted under a running volume.
+- A daemon of 0.3.0 drops the field, which voids its copy's signature. So the first keys are listed only when every host has proved one.
+- One more signature and verification per control connection.
+- Each holder of the simulated platform key can still pass for any enclave.
