@@ -414,11 +414,16 @@ fn a_rotation_names_a_host_whose_restart_would_restore_the_old_key() {
 
 #[test]
 fn a_rotation_does_not_wait_for_a_silent_host_in_every_step() {
-    /// The first query, the claim and the commit.
-    const MAX_CONNECTION_COUNT: usize = 3;
+    /// The first query, and the last, which may begin before this test sees the commit.
+    const MAX_CONNECTION_COUNT: usize = 2;
     let mut deployment = TestDeployment::start(&DOMAINS, "");
     deployment.hosts[0].kill_daemon();
-    let listener = std::net::TcpListener::bind(deployment.hosts[0].address.address()).unwrap();
+    // Only the command gets this address, because the other daemons ask that host for a layout.
+    let (address, path) =
+        (deployment.hosts[0].address.address(), deployment.directory.path().join("hosts.toml"));
+    let listener = std::net::TcpListener::bind((address.ip(), 0)).unwrap();
+    let [old, new] = [address, listener.local_addr().unwrap()].map(|address| format!("\"{address}\""));
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old, &new)).unwrap();
     listener.set_nonblocking(true).unwrap();
     let mut rotation = create_command("rotate-key", deployment.directory.path()).spawn().unwrap();
     let mut connections = Vec::new();
