@@ -136,9 +136,11 @@ pub fn check_session(dialer: Dialer, steps: &[Step<'_>]) -> usize {
     let mut initiator = Initiator::start(&node, preamble, &[1, 0]);
     stream.write_all(&prefix_length(initiator.get_hello())).unwrap();
     enclave.run_until_idle();
-    let mut welcome = [0; 1024];
-    let welcome_bytes = stream.read(&mut welcome).unwrap();
-    let mut session = initiator.read_welcome(&welcome[LENGTH_BYTES..welcome_bytes]).unwrap();
+    let mut length = [0; LENGTH_BYTES];
+    stream.read_exact(&mut length).unwrap();
+    let mut welcome = vec![0; u32::from_le_bytes(length) as usize];
+    stream.read_exact(&mut welcome).unwrap();
+    let mut session = initiator.read_welcome(&welcome).unwrap();
     stream.set_nonblocking(true).unwrap();
 
     for step in steps.iter().take(64) {

@@ -1,7 +1,7 @@
 //! The two-message Noise IX handshake. Each message carries its sender's proof.
 //!
 //! A `Hello` can be replayed, so the listener must treat its session as unauthenticated, and send
-//! nothing in it, until a frame opens.
+//! no message in it, until a frame opens.
 
 use ramvault_protocol::NodeKey;
 use serde::{Deserialize, Serialize};

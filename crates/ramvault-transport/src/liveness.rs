@@ -45,7 +45,7 @@ pub(crate) enum TimerAction {
 /// A method's `peer_delay` is `None` unless both sides are enclaves: a signer's connections keep their fixed
 /// timers, which bound its failover.
 pub(crate) struct Liveness {
-    pub(crate) created_at: Timestamp,
+    created_at: Timestamp,
     pub(crate) last_message_at: Timestamp,
     keepalive_interval: Duration,
     /// `None` once an array has admitted the peer.

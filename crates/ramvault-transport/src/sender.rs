@@ -48,6 +48,8 @@ pub(crate) struct SendHalf {
     /// Frames of which the socket has taken only `written_bytes`.
     unsent: Vec<u8>,
     written_bytes: usize,
+    /// Whether `unsent` has only handshake frames that no write has tried, which the next frame may join.
+    is_handshake_unsent: bool,
     /// Whether the socket took less than the last write offered.
     is_blocked: bool,
     counts: WriteCounts,
@@ -67,6 +69,7 @@ impl SendHalf {
             backlog: Backlog::default(),
             unsent: Vec::new(),
             written_bytes: 0,
+            is_handshake_unsent: false,
             is_blocked: false,
             counts: WriteCounts::default(),
         }
@@ -112,6 +115,7 @@ impl SendHalf {
     }
 
     pub(crate) fn queue_cleartext(&mut self, frame: &[u8]) {
+        self.is_handshake_unsent |= self.unsent.is_empty();
         self.unsent.extend_from_slice(&(frame.len() as u32).to_le_bytes());
         self.unsent.extend_from_slice(frame);
     }
@@ -165,7 +169,8 @@ impl SendHalf {
         if self.sealer.as_ref().is_some_and(|(sealer, _)| sealer.is_exhausted()) {
             return Err(io::Error::other("the session key reached its usage limit"));
         }
-        if !self.unsent.is_empty() {
+        let can_join = self.is_handshake_unsent && self.sealer.is_some() && !self.backlog.is_empty();
+        if !self.unsent.is_empty() && !can_join {
             let unsent = std::mem::take(&mut self.unsent);
             let result = self.write_bytes(&unsent[self.written_bytes..]);
             self.unsent = unsent;
@@ -187,11 +192,14 @@ impl SendHalf {
         if self.batch.is_empty() { Ok(()) } else { self.write_batch(last_start, &[]) }
     }
 
-    /// Seals `batch` and `tail`, which ends the record at `last_start`, and writes the frames.
+    /// Seals `batch` and `tail`, which ends the record at `last_start`, and writes the frames behind `unsent`.
     fn write_batch(&mut self, last_start: usize, tail: &[u8]) -> io::Result<()> {
         FRAME_BUFFER.with_borrow_mut(|buffer| {
             let (sealer, version) = self.sealer.as_mut().expect("records wait in the backlog for a key");
-            let mut end = 0;
+            let mut end = self.unsent.len();
+            buffer.resize(buffer.len().max(end), 0);
+            buffer[..end].copy_from_slice(&self.unsent);
+            self.unsent.clear();
             let mut seal_frame = |head: &[u8], tail: &[u8]| {
                 let start = end;
                 end += Sealer::OVERHEAD_BYTES + head.len() + tail.len();
@@ -217,6 +225,7 @@ impl SendHalf {
     }
 
     fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.is_handshake_unsent = false;
         let bytes = &bytes[..bytes.len().min(self.max_write_bytes)];
         let sent_bytes = match self.socket.send_with_flags(bytes, libc::MSG_NOSIGNAL) {
             // A vsock socket that is still connecting reports NotConnected.

@@ -20,8 +20,16 @@ const MAX_WAITING_OPENS: usize = 512;
 const MAX_UNACKNOWLEDGED_CLOSES: usize = 512;
 
 pub(super) enum ChannelState {
-    Dialing { address: Address, is_test: bool, is_sent: bool },
-    Open { peer_id: ChannelId, remote: Remote },
+    /// `address` is `None` for a listener's offer.
+    Dialing {
+        address: Option<Address>,
+        is_test: bool,
+        is_sent: bool,
+    },
+    Open {
+        peer_id: ChannelId,
+        remote: Remote,
+    },
 }
 
 enum DialOutcome {
@@ -77,14 +85,14 @@ impl ChannelTable {
     }
 
     pub(super) fn add_dial(&mut self, endpoint: EndpointId, address: Address, is_test: bool) -> ChannelId {
-        self.add(endpoint, None, ChannelState::Dialing { address, is_test, is_sent: false })
+        self.add(endpoint, None, ChannelState::Dialing { address: Some(address), is_test, is_sent: false })
     }
 
     pub(super) fn get_dial(&self, id: ChannelId) -> Option<(EndpointId, Address)> {
         let Channel { endpoint, state: ChannelState::Dialing { address, .. }, .. } = self.get(id)? else {
             return None;
         };
-        Some((*endpoint, address.clone()))
+        Some((*endpoint, address.clone()?))
     }
 
     /// Returns the previous link of the dial.
@@ -127,7 +135,7 @@ impl Link {
         self.queue_value(Header { kind: kind::CLOSE, ..header }, &refusal);
     }
 
-    fn await_control_answer(&mut self, now: Timestamp) {
+    pub(super) fn await_control_answer(&mut self, now: Timestamp) {
         self.liveness.record_send(now);
         let control = &mut self.control;
         control.retry_at =
@@ -181,6 +189,15 @@ impl Links {
             ChannelState::Dialing { is_sent, is_test, .. } => is_sent && !is_test,
             ChannelState::Open { .. } => true,
         })
+    }
+
+    /// Sends a verified client an `OPEN` behind the `Welcome`, so that its first channel costs no further round trip.
+    /// The client sends its own if this one is lost, so only a lost `ACCEPT` needs a copy.
+    pub(super) fn offer_channel(&mut self, index: usize, endpoint: EndpointId) {
+        let state = ChannelState::Dialing { address: None, is_test: false, is_sent: false };
+        let offer = self.channels.add(endpoint, Some(index), state);
+        self.get_link(index).channels.push(offer);
+        self.queue_open(index, offer);
     }
 
     /// Continues what has waited for the verification of the link's peer.
@@ -243,6 +260,11 @@ impl Links {
     }
 
     fn send_open(&mut self, now: Timestamp, index: usize, dial: ChannelId) {
+        self.queue_open(index, dial);
+        self.get_link(index).await_control_answer(now);
+    }
+
+    fn queue_open(&mut self, index: usize, dial: ChannelId) {
         let Some(Channel { endpoint, state: ChannelState::Dialing { is_test, is_sent, .. }, .. }) =
             self.channels.get_mut(dial)
         else {
@@ -258,7 +280,6 @@ impl Links {
         };
         let link = self.get_link(index);
         link.queue_value(Header { kind: kind::OPEN, receiver: ChannelId::NONE, sender: dial }, &request);
-        link.await_control_answer(now);
     }
 
     fn finish_dial(&mut self, now: Timestamp, dial: ChannelId, outcome: DialOutcome, remote: Remote) {
@@ -338,13 +359,15 @@ impl Links {
         request: OpenRequest,
     ) {
         let mut reply = Header { kind: kind::ACCEPT, receiver: peer_id, sender: ChannelId::NONE };
-        let Some(&endpoint) = self.endpoint_ids.get(&request.array_id).filter(|_| self.is_enclave) else {
+        let Some(&endpoint) = self.endpoint_ids.get(&request.array_id) else {
             return self.get_link(index).queue_close(reply, Some(Refusal::NoMember));
         };
         let remote = match self.admit_peer(index, endpoint, request.member.as_ref()) {
             Some(Ok(remote)) => remote,
             Some(Err(refusal)) => {
-                self.get_admission_mut(endpoint).record_inbound_refusal(&refusal);
+                if self.is_enclave {
+                    self.get_admission_mut(endpoint).record_inbound_refusal(&refusal);
+                }
                 return self.get_link(index).queue_close(reply, Some(refusal));
             }
             None => {
@@ -355,16 +378,16 @@ impl Links {
         };
         if !request.is_test {
             let Some(channel) = self.open_requested_channel(now, index, endpoint, peer_id, remote) else {
-                return;
+                return self.get_link(index).queue_close(reply, None);
             };
             reply.sender = channel;
-            self.events.push_back((endpoint, ChannelEvent::HintRequest(channel)));
+            self.events.extend(self.is_enclave.then_some((endpoint, ChannelEvent::HintRequest(channel))));
         }
         let member = self.get_admission(endpoint).member.clone();
         self.get_link(index).queue_value(reply, &member);
     }
 
-    /// Returns `None` for a request that a later one has overtaken.
+    /// Returns `None` for a request that a later one has overtaken, and for an offer that a client has not dialed.
     fn open_requested_channel(
         &mut self,
         now: Timestamp,
@@ -386,7 +409,17 @@ impl Links {
             Some((id, _)) => self.end_channel(id, CloseCause::Closed),
             None => {}
         }
-        Some(self.add_open_channel(now, index, endpoint, peer_id, remote))
+        if self.is_enclave {
+            return Some(self.add_open_channel(now, index, endpoint, peer_id, remote));
+        }
+        let is_own_dial = |channel: &&Channel| {
+            channel.endpoint == endpoint
+                && matches!(channel.state, ChannelState::Dialing { is_test: false, .. })
+        };
+        let ids = self.links[index].iter().flat_map(|link| &link.channels);
+        let dial = ids.filter_map(|&id| self.channels.get(id)).find(is_own_dial)?.id;
+        self.finish_dial(now, dial, DialOutcome::New { peer_id }, remote);
+        Some(dial)
     }
 
     pub(super) fn handle_accept(
@@ -400,7 +433,11 @@ impl Links {
         match self.channels.get(id).filter(|channel| channel.link_index == Some(index)) {
             Some(&Channel { endpoint, state: ChannelState::Dialing { is_sent: true, .. }, .. }) => {
                 match self.admit_peer(index, endpoint, claim.as_ref()) {
-                    Some(Ok(remote)) => self.finish_dial(now, id, DialOutcome::New { peer_id }, remote),
+                    Some(Ok(remote)) => {
+                        self.finish_dial(now, id, DialOutcome::New { peer_id }, remote);
+                        self.events
+                            .extend(claim.is_none().then_some((endpoint, ChannelEvent::HintRequest(id))));
+                    }
                     Some(Err(refusal)) => {
                         self.end_channel(id, CloseCause::Refused(refusal));
                         self.get_link(index).queue_close(header.create_reply(kind::CLOSE), None);

@@ -126,7 +126,7 @@ impl Links {
                 && other.serves_array(link.lane_array_id)
         };
         let mut duplicates = Vec::from_iter(self.iter_links().filter(is_duplicate));
-        duplicates.sort_by_key(|(_, link)| link.liveness.created_at);
+        duplicates.sort_by_key(|(_, link)| link.serial);
         duplicates.into_iter().map(|(index, _)| index).collect()
     }
 
@@ -184,14 +184,10 @@ impl Links {
             return;
         }
         let has_higher_key = link.peer.as_ref().is_some_and(|peer| peer.local_key.0 > peer.key.0);
-        let created_at = link.liveness.created_at;
+        let serial = link.serial;
         for other_index in self.list_duplicates(index) {
             let other = self.get_link(other_index);
-            if if other.dial_address.is_some() {
-                has_higher_key
-            } else {
-                other.liveness.created_at <= created_at
-            } {
+            if if other.dial_address.is_some() { has_higher_key } else { other.serial <= serial } {
                 let bindings = std::mem::take(&mut other.bindings);
                 self.get_link(index).bindings.extend(bindings);
                 self.move_dials(now, other_index, index);

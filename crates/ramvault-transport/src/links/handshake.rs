@@ -238,6 +238,7 @@ impl Links {
         self.get_link(index).lane_array_id = preamble.array_id;
         let first_endpoint = self.find_first_endpoint().ok_or(Refusal::NoMember)?;
         let endpoint = self.endpoint_ids.get(&preamble.array_id).copied();
+        let mut offered_endpoint = None;
         let welcome = if preamble.versions.min < SHARED_SESSION_VERSION {
             self.accept_version_5_hello(index, endpoint.unwrap_or(first_endpoint), preamble, frame)?
         } else {
@@ -251,18 +252,21 @@ impl Links {
             link.install_session(session, node.get_key(), None);
             // The check runs during the round trip, and protects the link from eviction.
             match endpoint {
-                Some(endpoint) => _ = self.check_peer(index, endpoint),
+                Some(endpoint) if self.check_peer(index, endpoint) == Some(Ok(None)) => {
+                    offered_endpoint = Some(endpoint).filter(|_| !options.is_bulk);
+                }
                 None if self.is_foreign_client(index) => {
                     let actual = self.get_admission(first_endpoint).policy.get_array_id();
                     return Err(Refusal::WrongArray { expected: preamble.array_id, actual }.into());
                 }
-                None => {}
+                _ => {}
             }
             welcome
         };
         let link = self.get_link(index);
         link.sender.queue_cleartext(&welcome);
         link.phase = Phase::AwaitingConfirmation { hello: frame.to_vec(), welcome, copy_count: 0 };
+        offered_endpoint.inspect(|&endpoint| self.offer_channel(index, endpoint));
         Ok(())
     }
 

@@ -145,7 +145,9 @@ impl Links {
             self.links.push(None);
         }
         let socket = Arc::new(socket);
+        self.last_link_serial += 1;
         self.links[index] = Some(Link {
+            serial: self.last_link_serial,
             sender: SendHalf::new(Arc::clone(&socket), domain),
             socket,
             reader: FrameReader::default(),
@@ -229,14 +231,13 @@ impl Links {
     fn find_evictable_link(&self) -> Option<usize> {
         let unauthenticated = (self.iter_links())
             .filter(|(_, link)| link.dial_address.is_none() && !link.liveness.is_authenticated())
-            .map(|(index, link)| (link.get_claimed_key(), link.liveness.created_at, index));
+            .map(|(index, link)| (link.get_claimed_key(), link.serial, index));
         let links = Vec::from_iter(unauthenticated);
         if links.len() < MAX_UNAUTHENTICATED_LINKS {
             return None;
         }
         let count_links = |key| links.iter().filter(|(other_key, ..)| *other_key == key).count();
-        let ranks =
-            links.iter().map(|&(key, created_at, index)| (Reverse(count_links(key)), created_at, index));
+        let ranks = links.iter().map(|&(key, serial, index)| (Reverse(count_links(key)), serial, index));
         ranks.min().map(|(.., index)| index)
     }
 

@@ -132,6 +132,8 @@ impl Role {
 }
 
 struct Link {
+    /// A later link has a higher one.
+    serial: u64,
     socket: Arc<Socket>,
     sender: SendHalf,
     reader: FrameReader,
@@ -167,6 +169,7 @@ pub(crate) struct Links {
     admissions: Vec<Option<Admission>>,
     endpoint_ids: HashMap<ArrayId, EndpointId>,
     links: Vec<Option<Link>>,
+    last_link_serial: u64,
     free_indexes: Vec<usize>,
     /// They become free in the next `handle_timeout`, so that no call in progress meets another link at an index.
     closed_indexes: Vec<usize>,
@@ -205,6 +208,7 @@ impl Links {
             admissions: Vec::new(),
             endpoint_ids: HashMap::new(),
             links: Vec::new(),
+            last_link_serial: 0,
             free_indexes: Vec::new(),
             closed_indexes: Vec::new(),
             channels: ChannelTable::default(),

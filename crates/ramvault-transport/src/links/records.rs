@@ -115,6 +115,7 @@ impl Links {
             let result = link.channels.first().copied().zip(payload.split_first()).and_then(
                 |(receiver, (&kind, body))| {
                     self.handle_channel_record(
+                        now,
                         index,
                         Header { kind, receiver, sender: ChannelId::NONE },
                         body,
@@ -154,12 +155,18 @@ impl Links {
                 self.handle_close(now, index, header, postcard::from_bytes(body).unwrap_or(None))
             }
             kind::CLOSE_ACK => self.handle_close_ack(index, header),
-            _ => return self.handle_channel_record(index, header, body),
+            _ => return self.handle_channel_record(now, index, header, body),
         }
         Some(())
     }
 
-    fn handle_channel_record(&mut self, index: usize, header: Header, body: &[u8]) -> Option<()> {
+    fn handle_channel_record(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        header: Header,
+        body: &[u8],
+    ) -> Option<()> {
         let link = self.links[index].as_mut()?;
         let primary = if let Role::Bulk { primary } = link.role { primary } else { Some(index) };
         let (endpoint, remote) =
@@ -169,8 +176,11 @@ impl Links {
                 {
                     (*endpoint, remote)
                 }
-                // The record has passed the `ACCEPT`.
-                Some(Channel { state: ChannelState::Dialing { .. }, .. }) => return Some(()),
+                // The `ACCEPT` is late or lost.
+                Some(Channel { state: ChannelState::Dialing { .. }, .. }) => {
+                    link.await_control_answer(now);
+                    return Some(());
+                }
                 _ => {
                     if matches!(link.role, Role::Primary { .. }) {
                         link.queue_close(header.create_reply(kind::CLOSE), None);

@@ -8,7 +8,7 @@ use ramvault_protocol::{NodeKey, Slot};
 use ramvault_transport::Refusal;
 
 use crate::network::Network;
-use crate::raw_peer::{CLOSE, RawPeer, encode_message, encode_record};
+use crate::raw_peer::{ACCEPT, CLOSE, OPEN, RawPeer, encode_message, encode_record};
 
 fn create_enclave_node(keys: &TestKeys, release: u32) -> LocalNode {
     let key = Arc::new(BootKey::generate());
@@ -108,6 +108,23 @@ fn a_session_cannot_send_on_the_channel_of_another() {
     owner.send_frame(&encode_message(channel, 1, 8));
     network.advance_time(std::time::Duration::from_millis(100));
     assert_eq!(network.get_node(0).received, [(node.get_key(), 8)]);
+}
+
+#[test]
+fn a_client_sends_its_first_message_one_round_trip_after_its_hello_even_if_its_accept_is_lost() {
+    for is_accept_lost in [false, true] {
+        let mut network = Network::start();
+        let node = LocalNode::client(&network.keys.credential_key);
+        let mut peer = RawPeer::connect(&mut network, &node);
+        let channel = peer.read_record(&mut network, &[OPEN]).sender;
+        if is_accept_lost {
+            peer.send_frame(&encode_message(channel, 1, 6));
+            assert_eq!(peer.read_record(&mut network, &[OPEN]).sender, channel);
+        }
+        peer.send_frame(&[encode_record(ACCEPT, channel, 1, &[0]), encode_message(channel, 1, 7)].concat());
+        network.wait_until(|network| !network.get_node(0).received.is_empty());
+        assert_eq!(network.get_node(0).received, [(node.get_key(), 7)]);
+    }
 }
 
 #[test]
