@@ -54,6 +54,7 @@ pub(super) struct Link {
     /// Since when an answer has been outstanding.
     pub awaiting_since: Option<Timestamp>,
     pub last_send_time: Timestamp,
+    pub last_read_reply_time: Option<Timestamp>,
     /// Overrides the backoff.
     pub early_retry_time: Option<Timestamp>,
     pub retry_count: u32,

@@ -61,6 +61,8 @@ struct ReadBatch {
     send_time: Timestamp,
     /// When to ask the remaining members. It is set once their answers could complete a quorum.
     hedge_time: Option<Timestamp>,
+    /// Whether the answers that set `hedge_time` have taken `SATURATION_DELAY`.
+    is_queued: bool,
     retry_time: Timestamp,
     retry_count: u32,
     /// Set once a decode has failed, after which the answers are checked for the slot at fault.
@@ -71,6 +73,10 @@ struct ReadBatch {
 }
 
 impl ReadBatch {
+    fn get_missing_slots(&self) -> SlotSet {
+        self.gather.asked.difference(self.gather.get_answered_slots())
+    }
+
     fn get_due_time(&self) -> Timestamp {
         self.hedge_time.map_or(self.retry_time, |time| time.min(self.retry_time))
     }
@@ -155,8 +161,15 @@ impl ArrayWriter {
 
     pub(super) fn send_reads(&mut self) {
         while let Some(index) = self.reads.batches.iter().position(|batch| batch.get_due_time() <= self.now) {
-            let batch = self.reads.batches.swap_remove(index);
-            self.retry_batch(batch);
+            let mut batch = self.reads.batches.swap_remove(index);
+            if batch.hedge_time.is_some() && self.are_answers_queued(&batch) {
+                batch.hedge_time = Some(self.now + SATURATION_DELAY);
+            }
+            if batch.get_due_time() <= self.now {
+                self.retry_batch(batch)
+            } else {
+                self.reads.batches.push(batch)
+            }
         }
         self.repeat_lost_requests();
         while self.reads.can_start_batch(&self.config) {
@@ -181,7 +194,7 @@ impl ArrayWriter {
             let is_saturated = read_count > SMALL_BATCH_SECTORS
                 && self.reads.batches.iter().any(|batch| batch.send_time + SATURATION_DELAY <= self.now);
             let slots = if read_count == self.config.limits.fetch_sectors || is_saturated {
-                self.choose_read_quorum()
+                self.choose_read_quorum(is_saturated)
             } else {
                 self.record.get_occupied_slots()
             };
@@ -192,6 +205,7 @@ impl ArrayWriter {
                 reads,
                 send_time: self.now,
                 hedge_time: None,
+                is_queued: false,
                 retry_time,
                 retry_count: 0,
                 is_suspect: false,
@@ -202,19 +216,37 @@ impl ArrayWriter {
         }
     }
 
-    /// Like `choose_voters`. But behind a saturated link every member seems late, so it takes the least late.
-    fn choose_read_quorum(&self) -> SlotSet {
+    /// Like `choose_voters`. But behind a saturated link every member seems late, and their connections get unequal
+    /// shares, so it takes those with the fewest unanswered sectors.
+    fn choose_read_quorum(&self, is_saturated: bool) -> SlotSet {
         let count = self.geometry.read_quorum();
         let (prompt_slots, voters) = (self.choose_voters(count), self.find_reachable_voters());
-        if prompt_slots.len() == count || voters.len() < count {
+        if (prompt_slots.len() == count && !is_saturated) || voters.len() < count {
             return prompt_slots;
         }
         let mut slots: Vec<_> = voters.iter().collect();
-        slots.sort_by_key(|slot| {
+        slots.sort_by_cached_key(|&slot| {
             let link = &self.links[slot.index()];
-            (link.tally.gap.is_some(), link.awaiting_since.map(|since| self.now.saturating_sub(since)))
+            let open_batches =
+                self.reads.batches.iter().filter(|batch| batch.get_missing_slots().contains(slot));
+            (
+                link.tally.gap.is_some() || link.is_silent(self.now, self.get_stall_timeout()),
+                open_batches.map(|batch| batch.gather.request.sectors.len()).sum::<usize>(),
+                link.awaiting_since.map(|since| self.now.saturating_sub(since)),
+            )
         });
         slots.into_iter().take(count).collect()
+    }
+
+    /// Whether the link is saturated, and each missing member still delivers earlier answers. A hedge would then only
+    /// take a share of that link.
+    fn are_answers_queued(&self, batch: &ReadBatch) -> bool {
+        let is_recent = |time: Timestamp| self.now < time + self.config.read_timeout / 5;
+        batch.is_queued
+            && batch
+                .get_missing_slots()
+                .iter()
+                .all(|slot| self.links[slot.index()].last_read_reply_time.is_some_and(is_recent))
     }
 
     /// The missing answers get as long again as the others took, because they may only be queued behind those.
@@ -227,6 +259,7 @@ impl ArrayWriter {
             && batch.gather.get_answered_slots().len() + unasked.len() >= self.geometry.read_quorum()
         {
             let delay = self.now.saturating_sub(batch.send_time).min(self.config.read_timeout / 4);
+            batch.is_queued |= batch.hedge_time.is_none() && batch.send_time + SATURATION_DELAY <= self.now;
             batch.hedge_time.get_or_insert((batch.send_time + timeout).max(self.now + delay));
         }
     }
@@ -324,6 +357,7 @@ impl ArrayWriter {
     }
 
     pub(super) fn handle_read_reply(&mut self, slot: Slot, request_id: u64, shards: ShardBatch) {
+        self.links[slot.index()].last_read_reply_time = Some(self.now);
         let Some(index) =
             self.reads.batches.iter().position(|batch| batch.gather.request.request_id == request_id)
         else {
