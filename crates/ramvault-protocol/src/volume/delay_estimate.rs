@@ -14,6 +14,9 @@ const WINDOW_SUCCESS_COUNT: usize = 16;
 const MIN_LIFETIME: Duration = Duration::from_millis(100);
 /// The first window of a backlog has no estimate to take its lifetime from.
 const MAX_FIRST_WINDOW: Duration = Duration::from_millis(250);
+const PARTIAL_BATCH_COUNT: f64 = 3.0;
+/// A shorter first window is not limited by a slow link, and its overload needs an early estimate.
+const MIN_BATCH_DURATION: Duration = Duration::from_millis(50);
 /// A call keeps half of its time for the variation between calls, but at most this.
 const MAX_MARGIN: Duration = Duration::from_secs(1);
 /// No call is refused until calls have really queued for 1 / this of its budget.
@@ -115,6 +118,10 @@ impl DelayMeter {
         let queue_delay = mean_latency.saturating_sub(min_latency).saturating_add(self.input_delay);
         let turnover_count = open_count.max(MIN_BACKLOG_COUNT) as f64;
         let (sums, decay) = (&mut self.sums, turnover_count / (turnover_count + success_count));
+        // Reads finish in batches, of which a few more are partly delivered when the first one ends.
+        if sums.success_count == 0.0 && duration >= MIN_BATCH_DURATION {
+            sums.success_count = PARTIAL_BATCH_COUNT * success_count;
+        }
         sums.success_count = sums.success_count * decay + success_count;
         sums.seconds = sums.seconds * decay + duration.as_secs_f64();
         sums.queue_seconds = sums.queue_seconds * decay + success_count * queue_delay.as_secs_f64();

@@ -13,6 +13,7 @@ mod log;
 mod owner_query;
 mod probe;
 mod read;
+mod read_window;
 mod send;
 mod spares;
 

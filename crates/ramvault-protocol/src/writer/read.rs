@@ -8,6 +8,7 @@ use ramvault_codec::{SecretBytes, StripeId};
 
 use super::headers::{decrypt_header, resolve_header};
 use super::log::SectorWrite;
+use super::read_window::ReadWindow;
 use super::{ArrayWriter, WriterConfig};
 use crate::backoff::{compute_backoff, find_earliest};
 use crate::gather::{Gather, Resolution};
@@ -87,6 +88,7 @@ pub(super) struct Reads {
     /// Ascending by deadline.
     queue: VecDeque<Read>,
     batches: Vec<ReadBatch>,
+    window: ReadWindow,
 }
 
 impl Reads {
@@ -108,6 +110,15 @@ impl Reads {
         !Cap::ReadBatches.mark_if(self.batches.len() >= limit)
             && (self.queue.len() >= config.limits.fetch_sectors
                 || self.count_open_batches() < config.max_open_entries)
+            && (read.kind != ReadKind::Value || self.has_window(config))
+    }
+
+    /// A batch that has its quorum waits for a member, not for the link.
+    fn has_window(&self, config: &WriterConfig) -> bool {
+        let open_batches =
+            self.batches.iter().filter(|batch| batch.kind == ReadKind::Value && !batch.is_suspect);
+        let sector_count: usize = open_batches.map(|batch| batch.gather.request.sectors.len()).sum();
+        sector_count <= self.window.get_batch_count() * config.limits.fetch_sectors
     }
 
     /// Puts `read` into a new gather, under its old deadline.
@@ -372,6 +383,15 @@ impl ArrayWriter {
         }
         if batch.gather.has_quorum() {
             let batch = self.reads.batches.swap_remove(index);
+            if batch.kind == ReadKind::Value && !batch.is_suspect {
+                let limits = &self.config.limits;
+                let is_full = batch.reads.len() >= limits.fetch_sectors;
+                self.reads.window.add_sample(
+                    self.now.saturating_sub(batch.send_time),
+                    is_full,
+                    limits.read_batches,
+                );
+            }
             self.complete_reads(batch);
         } else {
             self.schedule_hedge(index);
