@@ -48,3 +48,8 @@ pub fn is_swap_enabled() -> io::Result<bool> {
         Err(error) => Err(io::Error::new(error.kind(), format!("cannot read /proc/swaps: {error}"))),
     }
 }
+
+/// Returns the lower of `RLIMIT_AS` and `RLIMIT_DATA`, or `None` if both are unlimited.
+pub fn get_allocation_limit_bytes() -> Option<u64> {
+    [Resource::As, Resource::Data].into_iter().filter_map(|resource| getrlimit(resource).current).min()
+}

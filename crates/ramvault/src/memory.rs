@@ -2,9 +2,14 @@
 //! decides whether a whole volume fits.
 
 use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use ramvault_memory::{
-    disable_core_dumps, get_lock_limit_bytes, is_swap_enabled, lock_all_pages, read_available_bytes,
+    disable_core_dumps, get_allocation_limit_bytes, get_lock_limit_bytes, is_swap_enabled, lock_all_pages,
+    read_available_bytes,
 };
 
 use crate::{Address, Addresses, Error};
@@ -13,6 +18,12 @@ use crate::{Address, Addresses, Error};
 const ALLOW_SWAP_VARIABLE: &str = "RAMVAULT_ALLOW_SWAP";
 /// A body with its allocation and its table slots.
 const RESIDENT_SECTOR_BYTES: u64 = 4_400;
+/// Ten signers together load about 1 GB in this time.
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A smaller volume takes no more than the lines and the read cache may.
+const MIN_WATCHED_BYTES: u64 = 512 << 20;
+/// Memory is short once less than 1 / this of the volume's size is available.
+const RESERVE_DIVISOR: u64 = 8;
 
 /// The caller's heap has no known bound. Growth by the whole limit fits only if the kernel does not enforce it.
 fn lock_process_memory() -> io::Result<()> {
@@ -48,8 +59,32 @@ pub(crate) fn does_volume_fit(sector_count: u64, addresses: &Addresses) -> bool 
     // The tables of a local cluster grow on this machine too, by 1.6 times the volume.
     let is_local = is_local_cluster(addresses);
     let factor = if is_local { 4 } else { 2 };
-    read_available_bytes()
-        .is_some_and(|available_bytes| sector_count * RESIDENT_SECTOR_BYTES * factor <= available_bytes)
+    let available_bytes =
+        read_available_bytes().unwrap_or(0).min(get_allocation_limit_bytes().unwrap_or(u64::MAX));
+    sector_count * RESIDENT_SECTOR_BYTES * factor <= available_bytes
+}
+
+/// Sets `is_short` if the memory that a volume was expected to fit is running out, as when several signers share it.
+/// The thread ends then, or with the last reference to `is_short`.
+pub(crate) fn watch_available_memory(sector_count: u64, is_short: &Arc<AtomicBool>) -> io::Result<()> {
+    let (volume_bytes, is_short) = (sector_count * RESIDENT_SECTOR_BYTES, Arc::downgrade(is_short));
+    if volume_bytes >= MIN_WATCHED_BYTES {
+        let reserve_bytes = (volume_bytes / RESERVE_DIVISOR).max(MIN_WATCHED_BYTES / 2);
+        let run_thread = move || wait_for_shortage(reserve_bytes, &is_short, read_available_bytes);
+        std::thread::Builder::new().name("ramvault-memory".into()).spawn(run_thread)?;
+    }
+    Ok(())
+}
+
+fn wait_for_shortage(
+    reserve_bytes: u64,
+    is_short: &Weak<AtomicBool>,
+    mut read_bytes: impl FnMut() -> Option<u64>,
+) {
+    while is_short.strong_count() > 0 && read_bytes().is_none_or(|bytes| bytes >= reserve_bytes) {
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+    is_short.upgrade().inspect(|is_short| is_short.store(true, Relaxed));
 }
 
 /// A cluster from `ramvault up` is a test, whose credential is on this machine's disk anyway.
@@ -57,4 +92,17 @@ fn is_local_cluster(addresses: &Addresses) -> bool {
     let is_loopback =
         |address: &Address| matches!(address, Address::Tcp(address) if address.ip().is_loopback());
     addresses.iter_arrays().flatten().all(is_loopback)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_is_short_only_below_the_reserve() {
+        let (is_short, mut readings) =
+            (Arc::new(AtomicBool::new(false)), [Some(10), None, Some(9)].into_iter());
+        wait_for_shortage(10, &Arc::downgrade(&is_short), || readings.next().unwrap());
+        assert!(is_short.load(Relaxed) && readings.len() == 0);
+    }
 }

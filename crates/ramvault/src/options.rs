@@ -56,7 +56,8 @@ pub struct Options {
     /// Whether a write goes to the cache array or to its home.
     pub write_routing: WriteRouting,
     /// Sets [`keep_volume_in_memory`](Self::keep_volume_in_memory) if the volume takes at most half of the available
-    /// memory, and `read_cache_sectors` has its default. It is on. Turn it off in a program that makes only a few calls.
+    /// memory, and `read_cache_sectors` has its default. If memory then runs out, the signer frees the volume and
+    /// uses the read cache. It is on. Turn it off in a program that makes only a few calls.
     pub keep_volume_if_it_fits: bool,
     /// Loads every sector in the background and keeps it, so that every update takes one round trip. That takes 4.4 KB
     /// of memory per written sector, and reads the whole volume after each attach (`journal/preload.md`). It is off

@@ -159,7 +159,8 @@ impl Volume {
     /// # Ok::<(), ramvault::Error>(()) }).unwrap();
     /// ```
     pub async fn probe(credential: &Credential, addresses: &Addresses) -> Result<ProbeReport, Error> {
-        match Attachment::start(credential, addresses, &Options::default(), VolumeState::new_probe).await? {
+        let options = Options { keep_volume_if_it_fits: false, ..Options::default() };
+        match Attachment::start(credential, addresses, &options, VolumeState::new_probe).await? {
             (_, VolumeStatus::Probed(report)) => Ok(report),
             (_, status) => unreachable!("a probe ended as {status:?}"),
         }

@@ -80,7 +80,7 @@ impl<C> VolumeState<C> {
     }
 
     /// The read cache must be empty.
-    fn apply_config(&mut self, config: VolumeConfig) {
+    pub(super) fn apply_config(&mut self, config: VolumeConfig) {
         self.sectors.set_retention(&self.layout, &config);
         self.preload.reset_cursors(&self.layout, &config);
         self.config = config;

@@ -10,7 +10,9 @@ use super::header::decode_value;
 use super::preload_window::PreloadWindow;
 use super::read_token::{ReadResult, ReadToken};
 use super::sectors::EntryKey;
-use super::{HomeLocation, SectorContent, SectorValue, VolumeConfig, VolumeLayout, VolumeState};
+use super::{
+    HomeLocation, SectorContent, SectorValue, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus,
+};
 use crate::{Cap, ReadError, SectorIndex, StoredValue, Timestamp};
 
 /// An older batch leaves the window, because its home may be silent.
@@ -54,6 +56,7 @@ impl Preload {
     pub fn reset_cursors(&mut self, layout: &VolumeLayout, config: &VolumeConfig) {
         let home_count = if config.keep_volume_in_memory { layout.home_count() } else { 0 };
         self.cursors = (0..home_count).map(|home| HomeLocation { home, index: SectorIndex(0) }).collect();
+        self.batches.clear();
         self.unloaded_count = home_count as u64 * u64::from(layout.get_home_sector_count());
     }
 
@@ -75,6 +78,18 @@ impl<C> VolumeState<C> {
     /// The number of lines and home sectors that the background load has yet to visit.
     pub fn get_unloaded_count(&self) -> u64 {
         (self.preload.lines.len() + self.preload.open_line_count) as u64 + self.preload.unloaded_count
+    }
+
+    /// Turns `keep_volume_in_memory` off and frees that memory, unless it may have the only copy of a sector.
+    pub fn stop_keeping_volume(&mut self) {
+        let may_have_only_copy =
+            |array: usize| self.arrays[array].unavailability.is_some() || self.is_restoring(array);
+        if self.config.keep_volume_in_memory
+            && !matches!(self.status, VolumeStatus::Failed(_))
+            && !(0..self.layout.home_count()).any(may_have_only_copy)
+        {
+            self.apply_config(VolumeConfig { keep_volume_in_memory: false, ..self.config.clone() });
+        }
     }
 
     /// Runs after each event.
@@ -174,7 +189,8 @@ impl<C> VolumeState<C> {
     /// memory. So a sector that is still unloaded has the value that was read. A corrupt one is read again when it is used.
     pub(super) fn handle_preload_result(&mut self, location: HomeLocation, result: ReadResult) {
         let position = self.preload.batches.iter().position(|batch| batch.home == location.home);
-        let position = position.expect("a batch outlasts its reads");
+        // After `stop_keeping_volume`, a later write may have been forgotten.
+        let Some(position) = position else { return };
         let batch = &mut self.preload.batches[position];
         batch.open_count -= 1;
         self.preload.unloaded_count -= 1;

@@ -65,7 +65,7 @@ pub(super) struct SectorTable {
     entries: Pool<SectorEntry>,
     index: EntryIndex,
     retention: Retention,
-    /// The values of a volume that has failed. One step would wipe for seconds.
+    /// The resident values that the volume has given up. One step would wipe for seconds.
     unwiped_values: ResidentValues,
     released_bodies: Vec<Body>,
     max_released_count: usize,
@@ -102,14 +102,17 @@ impl SectorTable {
         self.index.populate(line_count as usize * SECTORS_PER_LINE);
     }
 
-    /// The previous retention must hold nothing.
+    /// A previous read cache must be empty. Resident values are forgotten: call `continue_wipe` until `is_wiped`.
     pub fn set_retention(&mut self, layout: &VolumeLayout, config: &VolumeConfig) {
-        self.retention = match config.keep_volume_in_memory {
+        let retention = match config.keep_volume_in_memory {
             true => Retention::All(ResidentValues::new(layout)),
             false => {
                 Retention::Cache(ReadCache::new(config.read_cache_sectors, config.limits.second_chances))
             }
         };
+        if let Retention::All(values) = std::mem::replace(&mut self.retention, retention) {
+            self.unwiped_values = values;
+        }
     }
 
     /// Forgets every sector. Call `continue_wipe` until `is_wiped`.

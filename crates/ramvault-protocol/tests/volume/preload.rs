@@ -192,8 +192,7 @@ fn eviction_stops_at_an_unreadable_line_until_a_read_of_it_succeeds() {
     world.get_written_version(batch);
 }
 
-#[test]
-fn the_background_load_replaces_no_value_that_was_written_after_its_read() {
+fn check_delayed_background_reads(should_free_memory: bool) {
     let config = VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() };
     let mut world = World::new(64, 2, 4, config);
     let signer = start_successor(&mut world);
@@ -206,8 +205,35 @@ fn the_background_load_replaces_no_value_that_was_written_after_its_read() {
     }
     let delayed_events = std::mem::take(&mut world.signers[signer].connections[0].events);
     world.commit_writes(signer, 0..64);
+    if should_free_memory {
+        world.signers[signer].state.stop_keeping_volume();
+        assert!(world.signers[signer].state.get_resident_count() <= 4);
+        // These reads are in flight when the delayed ones return.
+        (0..64).for_each(|sector| _ = world.read(signer, sector));
+    }
     delayed_events.into_iter().for_each(|event| world.deliver_event(signer, 0, event));
     assert_eq!(world.read_all_sectors(signer), []);
+    assert_eq!(world.signers[signer].state.get_unloaded_count(), 0);
+}
+
+#[test]
+fn the_background_load_replaces_no_value_that_was_written_after_its_read() {
+    check_delayed_background_reads(false);
+}
+
+#[test]
+fn a_signer_that_frees_the_volume_ignores_its_background_reads() {
+    check_delayed_background_reads(true);
+}
+
+#[test]
+fn a_signer_keeps_the_volume_while_a_home_is_unavailable() {
+    let mut world =
+        World::new(64, 2, 4, VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() });
+    let signer = world.attach_signer();
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    world.signers[signer].state.stop_keeping_volume();
+    assert_eq!(world.signers[signer].state.get_resident_count(), 64);
 }
 
 #[test]

@@ -94,6 +94,9 @@ impl Owner {
             self.driver.admitted_count.fetch_add(open_count.wrapping_sub(self.admitted_count), SeqCst);
             self.admitted_count = open_count;
         }
+        if self.driver.is_memory_short.load(SeqCst) {
+            self.volume.stop_keeping_volume();
+        }
         let estimate = self.volume.update_delay_estimate(self.driver.admitted_count.load(SeqCst));
         self.driver.delay_estimate.store(estimate);
         self.publish_metrics(open_count);

@@ -60,6 +60,7 @@ pub(crate) struct Driver {
     max_open_operations: usize,
     operation_timeout: Duration,
     delay_estimate: SharedEstimate,
+    is_memory_short: Arc<std::sync::atomic::AtomicBool>,
     /// Refusals that the volume thread never sees.
     refusal_count: AtomicU64,
     /// Set before `inputs` closes.
@@ -82,6 +83,7 @@ impl Driver {
             max_open_operations,
             operation_timeout: Duration::MAX,
             delay_estimate: SharedEstimate::default(),
+            is_memory_short: Arc::default(),
             refusal_count: AtomicU64::new(0),
             has_thread_failed: AtomicBool::new(false),
             metrics: Mutex::default(),

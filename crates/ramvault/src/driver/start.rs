@@ -17,7 +17,7 @@ use super::mailbox::create_mailbox;
 use super::network::Network;
 use super::owner::{AttachResult, Owner};
 use super::{Driver, reserve_descriptors};
-use crate::memory::does_volume_fit;
+use crate::memory::{does_volume_fit, watch_available_memory};
 use crate::{Addresses, Credential, Error, Options, set_thread_cpus};
 
 /// An epoll instance, its clone for the endpoints, and an eventfd.
@@ -110,6 +110,9 @@ impl Driver {
         }
 
         let config = options.create_volume_config(|| does_volume_fit(layout.capacity(), addresses));
+        if config.keep_volume_in_memory && !options.keep_volume_in_memory {
+            watch_available_memory(layout.capacity(), &driver.is_memory_short).map_err(convert_error)?;
+        }
         let volume = create_state(layout, config, Timestamp::ZERO);
         let (owner, attach_receiver) = Owner::new(Arc::clone(&driver), volume, polling_duration);
         let cpus = options.tuning.volume_thread_cpus.clone();

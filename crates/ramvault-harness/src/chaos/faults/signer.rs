@@ -7,6 +7,7 @@ use anyhow::Result;
 use rand::RngExt;
 
 use super::FaultScript;
+use super::majority::MAX_SECTORS_IN_MEMORY;
 use crate::chaos::PausedProcess;
 use crate::proxy::{Action, Parties, Rule};
 
@@ -32,6 +33,7 @@ impl FaultScript<'_> {
         *signer = None;
         self.testbed.proxy().blackhole_clients();
         self.testbed.proxy().remove_rules(&rules);
+        let mut keeps_volume = false;
         match self.random.random_range(0..3) {
             0 => {
                 self.description += "the successor is killed during its attach";
@@ -42,9 +44,12 @@ impl FaultScript<'_> {
                 self.description += "no successor until the members may resolve the orphans";
                 self.sleep_randomly(900..1300);
             }
-            _ => self.description += "the successor starts at once",
+            _ => {
+                self.description += "the successor starts at once, and loads a small volume";
+                keeps_volume = self.recorder.sector_count() <= MAX_SECTORS_IN_MEMORY;
+            }
         }
-        signer.insert(self.recorder.start_signer()?).wait_until_attached()
+        signer.insert(self.recorder.start_signer_with_memory(keeps_volume)?).wait_until_attached()
     }
 
     pub(super) fn fork_signer(&mut self) -> Result<()> {
