@@ -39,6 +39,34 @@ In both, one enclave is *retained*, and the other's members hand over to it with
 
 A member is asked to leave only while its successor has a site. Otherwise a member that stops first could wait for the whole upgrade of another enclave. For the same reason a slot without a site gets none of the successors' memory, which would deadlock the port that has the spare address.
 
+## The restart of three enclaves
+
+The target was full redundancy 2 s after 3 enclaves of every array die, without delaying commits. **It is missed: 5.2 s.**
+
+32 vCPUs with nothing else running, 3 million sectors, 64 homes in 13 enclaves, 20,000 updates/s, a read cache of 49,152 sectors. One run per row. The time is from the first exit to the last new voter, by the host's log. The p99 was about 3 ms before each kill, and no run had an error.
+
+| threads per enclave | arrays at a time x open ranges in all | start interval, ms | last voter, s | p99 of the first second, ms | later seconds, ms |
+|--:|---|--:|--:|--:|---|
+| 1 | 2 x 24, as with dedicated enclaves | 100 | 5.85 | 11.5 | 4.2 to 6.0 |
+| 1 | 2 x 24 | 10 | 5.68 | 7.8 | 3.6 to 6.9 |
+| 1 | **4 x 24** | 10 | 5.19 | 12.7 | 3.0 to 6.4 |
+| 1 | 4 x 48 | 10 | 5.40 | 9.6 | 3.5 to 5.1 |
+| 1 | 4 x 96 | 10 | 4.96 | 10.7 | 2.9 to 4.2 |
+| 1 | 8 x 96 | 10 | 5.24 | 13.1 | 4.1 to 8.5 |
+| 1 | 16 x 192 | 5 | 5.39 | 15.2 | 4.1 to 7.0 |
+| 2 | 4 x 24 | 10 | 4.15 | 20.5 | 6.2 to 11.7 |
+| 2 | 8 x 48 | 10 | 3.54 | 13.1 | 9.2 to 11.1 |
+| 2 | 16 x 64 | 5 | 3.32 | 15.7 | 11.1 to 11.9 |
+| 2 | 16 x 192 | 5 | 3.59 | 32.6 | 17 to 42 |
+| 4 | 8 x 96 | 10 | 3.69 | 18.8 | 21 to 23 |
+| 4 | 16 x 192 | 5 | 3.57 | 24.4 | 21 to 65 |
+
+**Wrong guess: that the budget was the limit.** With one thread, eight times the ranges change nothing. A second thread saves a third, and a fourth saves nothing more, so the refill's CPU time is the limit, first per enclave and then per machine. Both raise the p99 during the refill two to five times.
+Only less work per sector can reach 2 s.
+
+The budget keeps its 24 ranges, which bound the queue on a real link ([repair-budget.md](repair-budget.md#13-machines)). Four arrays and 10 ms cost nothing here, and the interval matters for a small volume:
+with 300,000 sectors on a busy machine, the last voter came after 1.7 s with the first row's settings, and after 0.6 s with 8 x 96 and 5 ms. None of this was measured across machines.
+
 ## Slow members
 
 Four slow hosts raised the p50 to 156 ms while `status` said healthy.

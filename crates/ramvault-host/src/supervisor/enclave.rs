@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use ramvault_channel::{Evidence, PlatformKey, ReleaseCertificate};
+use ramvault_channel::{Evidence, PlatformKey, ReleaseCertificate, UnixSeconds, get_unix_seconds};
 use ramvault_enclave::control::Request;
 use ramvault_protocol::{DomainId, NodeKey};
 
@@ -37,6 +37,8 @@ use super::sharing::{EnclaveView, Standing};
 
 /// Nitro's evidence expires after 3 hours, so two renewals may fail.
 const EVIDENCE_RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
+/// That of Intel's collateral. A stopped daemon must not cut its enclaves off soon.
+const EVIDENCE_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 
 /// A running or exited enclave. It is never restarted: its port gets a new one.
 pub(super) struct Enclave {
@@ -102,9 +104,19 @@ impl State {
         self.next_member_index
     }
 
-    fn create_evidence(&self, platform_key: &PlatformKey, key: NodeKey) -> Option<Evidence> {
+    /// Without `expiry`, peers of protocol version 5 accept it too.
+    fn create_evidence(
+        &self,
+        platform_key: &PlatformKey,
+        key: NodeKey,
+        expiry: Option<UnixSeconds>,
+    ) -> Option<Evidence> {
         let certificate = self.certificate.clone()?;
-        Some(Evidence { quote: platform_key.sign_quote(certificate.measurement, key), certificate })
+        let quote = match expiry {
+            Some(expiry) => platform_key.sign_expiring_quote(certificate.measurement, key, expiry, &[]),
+            None => platform_key.sign_quote(certificate.measurement, key),
+        };
+        Some(Evidence { quote, certificate })
     }
 }
 
@@ -244,8 +256,10 @@ impl Enclave {
     }
 
     fn send_due_evidence(&self, state: &mut State, platform_key: &PlatformKey) {
+        let expiry = self.is_shared().then(|| get_unix_seconds() + EVIDENCE_LIFETIME.as_secs());
         if state.renewal_time.is_none_or(|time| time <= Instant::now())
-            && let Some(evidence) = state.enclave_key.and_then(|key| state.create_evidence(platform_key, key))
+            && let Some(evidence) =
+                state.enclave_key.and_then(|key| state.create_evidence(platform_key, key, expiry))
             && self.send_request(state, RequestKind::Other, &Request::Attest(evidence))
         {
             state.renewal_time = Some(Instant::now() + EVIDENCE_RENEWAL_INTERVAL);

@@ -20,8 +20,6 @@ const OPEN_RANGE_COUNT: u32 = 24;
 /// the slowest machine, and `OPEN_RANGE_COUNT` would fill a third of the links.
 const LONE_RANGE_COUNT: u32 = 96;
 const MIN_LONE_MARGIN: isize = 2;
-/// The second array covers the first one's start and end. More would only finish the first ones later.
-pub(super) const MAX_ARRAY_COUNT: usize = 2;
 /// How soon the host notices the end of a refill.
 pub(super) const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
 /// Each status renews the joiner's limit, which expires after 3 s.
@@ -33,6 +31,23 @@ const MIN_WAITING_INTERVAL: Duration = Duration::from_millis(25);
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// `STALL_TIMEOUT` doubles with each stalled joiner up to this, because many stalls suggest a full link.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(16);
+
+/// How many arrays a host repairs at a time.
+#[derive(Clone, Copy)]
+pub(super) struct RepairPolicy {
+    /// They divide `OPEN_RANGE_COUNT`. The further ones cover the first one's start and end.
+    pub max_array_count: usize,
+    /// Further homes join at this interval. They cannot wait for their refill, because a dead member blocks erasure,
+    /// and only a joiner tells the budget how urgent its array is.
+    pub array_interval: Duration,
+}
+
+impl RepairPolicy {
+    /// Each join starts a process, and costs every voter a handshake. More arrays would wake more processes.
+    pub const DEDICATED: Self = Self { max_array_count: 2, array_interval: Duration::from_millis(100) };
+    /// A join costs only a seal, and all refills use the same threads (`journal/shared-enclave-supervision.md`).
+    pub const SHARED: Self = Self { max_array_count: 4, array_interval: Duration::from_millis(10) };
+}
 
 /// Hosts that refill the same arrays share their ranges. The standbys of a dead machine refill different ones, and
 /// a whole budget on each host would multiply the queues (`journal/bugs/standbys-multiplied-the-repair-budget.md`).
@@ -172,7 +187,7 @@ impl RepairBudget {
         }
         candidates.iter_mut().for_each(|candidate| candidate.margin = margins[&candidate.id.array]);
 
-        let array_count = margins.len().clamp(1, MAX_ARRAY_COUNT);
+        let array_count = margins.len().clamp(1, table.get_repair_policy().max_array_count);
         let selected = select_joiners(candidates, array_count);
         for (id, grant) in &mut self.grants {
             let (role, margin) = (joiners[id].array.role, margins.get(&id.array).copied().unwrap_or(0));

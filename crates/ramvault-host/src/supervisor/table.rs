@@ -15,7 +15,7 @@ use super::enclave::{Enclave, HostedMember, SpareAddress};
 use super::leave_rule::{LeavePolicy, create_cancellation};
 use super::memory::MemorySurvey;
 use super::ports::Port;
-use super::repair_budget::{Joiner, RepairShare};
+use super::repair_budget::{Joiner, RepairPolicy, RepairShare};
 use super::slot::{Intent, SlotState};
 use super::standby::StandbyPorts;
 use super::successor::ReplacementMethod;
@@ -222,6 +222,10 @@ impl SlotTable {
     pub fn handle_start_error(&mut self, label: EnclaveLabel, error: &anyhow::Error) {
         let has_label = |slot: &&mut SlotState| slot.get_target().is_some_and(|target| target.label == label);
         self.slots.values_mut().filter(has_label).for_each(|slot| slot.handle_start_error(error));
+    }
+
+    pub fn get_repair_policy(&self) -> RepairPolicy {
+        if self.spare_address.is_some() { RepairPolicy::SHARED } else { RepairPolicy::DEDICATED }
     }
 
     /// Returns the joiners that share the repair budget. An array with a fixed rate does not take part.

@@ -130,7 +130,13 @@ impl Shared {
             .map(|slot| EmptySlot { id: slot.id, is_home: slot.get_target().is_some_and(Target::is_home) })
             .collect();
         let joining_arrays = table.iter_joiners().map(|joiner| joiner.id.array).collect();
-        let id = order.select_slot(&due_slots, &joining_arrays, table.repair_share, now);
+        let id = order.select_slot(
+            &due_slots,
+            &joining_arrays,
+            table.get_repair_policy(),
+            table.repair_share,
+            now,
+        );
         if id.is_none() && !self.has_new_targets.load(Ordering::Relaxed) {
             let start_times =
                 table.iter_empty_slots().map(|slot| slot.start_time.max(now + START_RETRY_DELAY));

@@ -137,7 +137,7 @@ impl Enclave {
         index: MemberIndex,
         key: NodeKey,
     ) {
-        let evidence = state.create_evidence(platform_key, key);
+        let evidence = state.create_evidence(platform_key, key, None);
         let Some(member) = state.members.get_mut(&index) else { return };
         (member.key, member.evidence) = (Some(key), evidence);
         if member.is_ending {

@@ -1,20 +1,17 @@
-//! Decides which empty slot gets its enclave next, and when (`journal/repair-budget.md`).
+//! Decides which empty slot gets its member next, and when (`journal/repair-budget.md`).
 //!
 //! A join costs every voter a handshake and a seal. All at once, they saturate the survivors' CPUs, although
 //! most joiners then wait for the repair budget.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crate::SlotId;
-use crate::supervisor::repair_budget::{MAX_ARRAY_COUNT, RepairShare};
+use crate::supervisor::repair_budget::{RepairPolicy, RepairShare};
 
-/// The arrays that refill, and as many that join meanwhile, so that the budget never waits for a start.
-const UNPACED_ARRAY_COUNT: usize = 2 * MAX_ARRAY_COUNT;
-/// Further homes join at this interval. They cannot wait for their refill, because a dead member blocks erasure,
-/// and only a joiner tells the budget how urgent its array is.
-const ARRAY_INTERVAL: Duration = Duration::from_millis(100);
+/// As many arrays as refill may join meanwhile without a delay, so that the budget never waits for a start.
+const UNPACED_FACTOR: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct EmptySlot {
@@ -24,7 +21,7 @@ pub(super) struct EmptySlot {
 
 #[derive(Default)]
 pub(super) struct StartOrder {
-    /// When the next array may start beyond `UNPACED_ARRAY_COUNT`.
+    /// When the next array may start beyond the unpaced ones.
     next_array_time: Option<Instant>,
 }
 
@@ -35,6 +32,7 @@ impl StartOrder {
         &mut self,
         slots: &[EmptySlot],
         joining_arrays: &BTreeSet<usize>,
+        policy: RepairPolicy,
         share: RepairShare,
         now: Instant,
     ) -> Option<SlotId> {
@@ -47,11 +45,12 @@ impl StartOrder {
         })?;
         if is_home && is_new_array(id) {
             let is_early = self.next_array_time.is_some_and(|time| now < time);
-            let unpaced_count = (UNPACED_ARRAY_COUNT as f64 * share.get_fraction()).ceil() as usize;
+            let unpaced_count =
+                ((UNPACED_FACTOR * policy.max_array_count) as f64 * share.get_fraction()).ceil() as usize;
             if is_early && joining_arrays.len() >= unpaced_count {
                 return None;
             }
-            self.next_array_time = Some(now + ARRAY_INTERVAL.div_f64(share.get_fraction()));
+            self.next_array_time = Some(now + policy.array_interval.div_f64(share.get_fraction()));
         }
         Some(id)
     }
@@ -62,6 +61,7 @@ mod tests {
     use super::*;
 
     const CACHE: usize = 64;
+    const POLICY: RepairPolicy = RepairPolicy::DEDICATED;
 
     /// Starts `(array, slot)` pairs until one must wait, and returns them in order.
     fn start_slots(
@@ -74,7 +74,7 @@ mod tests {
             let slots = empty_slots.iter().map(|&(array, slot)| SlotId { array, slot });
             let slots: Vec<_> = slots.map(|id| EmptySlot { id, is_home: id.array != CACHE }).collect();
             let SlotId { array, slot } =
-                order.select_slot(&slots, joining_arrays, RepairShare::default(), now)?;
+                order.select_slot(&slots, joining_arrays, POLICY, RepairShare::default(), now)?;
             empty_slots.retain(|&other| other != (array, slot));
             joining_arrays.insert(array);
             Some((array, slot))
@@ -94,10 +94,10 @@ mod tests {
     fn a_further_home_starts_after_a_refill_or_the_interval() {
         let (mut order, mut joining, now) = (StartOrder::default(), BTreeSet::new(), Instant::now());
         let mut slots = Vec::from_iter((0..8).map(|array| (array, 0)));
-        assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now).len(), UNPACED_ARRAY_COUNT);
+        assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now).len(), 4);
         joining.remove(&0);
         assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now), [(4, 0)]);
-        assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now + ARRAY_INTERVAL), [(5, 0)]);
+        assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now + POLICY.array_interval), [(5, 0)]);
         slots.extend([(5, 1), (CACHE, 0)]);
         assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now), [(CACHE, 0), (5, 1)]);
     }
@@ -108,7 +108,9 @@ mod tests {
         let (mut order, now) = (StartOrder::default(), Instant::now());
         let slots = [EmptySlot { id: SlotId { array: 1, slot: 0 }, is_home: true }];
         let has_started = [0, 3, 5].map(|count| {
-            order.select_slot(&slots, &BTreeSet::from([0]), share, now + ARRAY_INTERVAL * count).is_some()
+            order
+                .select_slot(&slots, &BTreeSet::from([0]), POLICY, share, now + POLICY.array_interval * count)
+                .is_some()
         });
         assert_eq!(has_started, [true, false, true]);
     }
