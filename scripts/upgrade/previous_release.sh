@@ -72,7 +72,8 @@ heal_between_releases() {
   for name in h1 h7; do
     kill_host "$name"
     wait_until "$new" status
-    if [[ " $* " == *" $name "* ]]; then start_host "$new" "$name"; else start_host "$old" "$name"; fi
+    # A slot returns from a new daemon's standby only to a new daemon.
+    start_host "$new" "$name"
     wait_until query_status 'all(.arrays[].standbys[]; .is_free)'
     wait_until "$new" status
   done
