@@ -21,6 +21,6 @@ An [earlier entry](bugs/open-limits-of-host-authentication.md) rejected pinning 
 
 - A reinstalled host needs its key file, or one command. No design avoids that: without either, it has nothing that every other host lacks.
 - The key is in `keys/`, because everything in `hosts/NAME` may be deleted under a running volume.
-- A daemon of 0.3.0 drops the field, which voids its copy's signature. So the first keys are listed only when every host has proved one.
+- A program of 0.3.0 drops the field, which voids its copy's signature. Listing the keys only once every daemon was new did not suffice: the upgrade check's old `bench` rewrote `layout.json`, and the new commands refused it. Decoding now restores the later fields from the signed copy.
 - One more signature and verification per control connection.
 - Each holder of the simulated platform key can still pass for any enclave.

@@ -122,3 +122,20 @@ fn the_keys_and_signatures_match_the_genesis() {
     build.check_signer(&genesis.release_key).unwrap();
     assert_eq!(build.certificate().release, 2);
 }
+
+#[test]
+fn a_layout_that_release_0_3_0_has_stored_gets_its_later_fields_back() {
+    let (cluster, _root) = open_fixture();
+    let keyring = crate::control::Keyring::load_for_operator(cluster.directory()).unwrap();
+    let mut layout = Layout { enclave_limit: Some(3), ..Layout::clone(&cluster.get_layout()) };
+    layout.spare_addresses.insert("h0".to_owned(), ([10, 0, 0, 1], 7).into());
+    layout.host_keys.insert("h0".to_owned(), keyring.get_current_keys().control_key);
+    keyring.sign_layout(&mut layout).unwrap();
+    let mut value = serde_json::to_value(&layout).unwrap();
+    for name in ["spare_addresses", "enclave_limit", "host_keys"] {
+        value.as_object_mut().unwrap().remove(name).unwrap();
+    }
+    let decoded: Layout = serde_json::from_value(value).unwrap();
+    keyring.verify_layout(&decoded).unwrap();
+    assert!(decoded.has_same_plan(&layout));
+}

@@ -1,5 +1,6 @@
 //! The layout: which host runs each slot, at which address, with which build.
 
+mod encoding;
 mod groups;
 mod selection;
 mod standbys;
@@ -33,6 +34,7 @@ impl fmt::Display for ArrayRole {
 
 /// Holds no secret. Every host stores all of it, and a majority of them decides each `generation`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Layout {
     /// The id of array 0.
     pub volume_id: ArrayId,
@@ -50,7 +52,7 @@ pub struct Layout {
     /// The most enclaves of members and standbys that a command gives one host.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub enclave_limit: Option<usize>,
-    /// Empty in a local cluster, and until every daemon is of release 0.4.0 or later.
+    /// Empty in a local cluster. A daemon of release 0.3.0 has none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) host_keys: crate::control::HostKeys,
     /// The operator's signature on the other fields, so that no host can forge a layout.

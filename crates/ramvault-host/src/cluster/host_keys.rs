@@ -9,15 +9,14 @@ use crate::control::HostKeys;
 impl HostSet {
     /// Returns `listed_keys`, and the keys that the other hosts have proved to this command.
     pub(super) fn collect_host_keys(&self, listed_keys: &HostKeys) -> HostKeys {
-        let unlisted = self.deployment.hosts.iter().filter(|host| !listed_keys.contains_key(&host.name));
-        let proved = Vec::from_iter(
-            unlisted.map(|host| Some((host.name.clone(), self.keyring.get_proved_key(&host.name)??))),
-        );
-        // A daemon of release 0.3.0 has no key, and would store the layout without them, which voids its signature.
-        if self.deployment.local || (listed_keys.is_empty() && proved.contains(&None)) {
-            return HostKeys::new();
-        }
-        listed_keys.clone().into_iter().chain(proved.into_iter().flatten()).collect()
+        let unlisted = self
+            .deployment
+            .hosts
+            .iter()
+            .filter(|host| !self.deployment.local && !listed_keys.contains_key(&host.name));
+        let proved =
+            unlisted.filter_map(|host| Some((host.name.clone(), self.keyring.get_proved_key(&host.name)?)));
+        listed_keys.clone().into_iter().chain(proved).collect()
     }
 }
 

@@ -391,7 +391,7 @@ fn list_host_key(fixture: &Fixture, keyring: &Keyring, name: &str) {
     let (address, _server) = fixture.start_server();
     create_client(address, &fixture.operator).send_request::<()>(Request::GetRecentStatus).unwrap();
     keyring.set_host_keys(
-        &[(name.to_owned(), fixture.operator.get_proved_key(LOCAL_HOST_NAME).flatten().unwrap())].into(),
+        &[(name.to_owned(), fixture.operator.get_proved_key(LOCAL_HOST_NAME).unwrap())].into(),
     );
 }
 

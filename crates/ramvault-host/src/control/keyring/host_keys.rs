@@ -80,8 +80,8 @@ impl Keyring {
         self.known_hosts.lock().listed_keys = keys.clone();
     }
 
-    /// Returns `None` until the host has answered, and `Some(None)` if it has no key.
-    pub fn get_proved_key(&self, host_name: &str) -> Option<Option<PublicKey>> {
-        self.known_hosts.lock().proved_keys.get(host_name).copied()
+    /// Returns `None` if the host has not answered, or has no key.
+    pub fn get_proved_key(&self, host_name: &str) -> Option<PublicKey> {
+        self.known_hosts.lock().proved_keys.get(host_name).copied().flatten()
     }
 }

@@ -16,6 +16,13 @@ pub struct ValueSignature {
     signature: Signature,
 }
 
+impl ValueSignature {
+    /// It verifies nothing.
+    pub(crate) fn parse_copy<T: DeserializeOwned>(&self) -> serde_json::Result<T> {
+        serde_json::from_str(&self.json)
+    }
+}
+
 impl Keyring {
     pub fn sign_value(&self, value: &impl Serialize) -> Result<ValueSignature> {
         let json = serde_json::to_string(value)?;
@@ -67,7 +74,7 @@ fn check_signed_copy<T: Serialize + DeserializeOwned>(
     signature: Option<&ValueSignature>,
 ) -> Result<()> {
     let Some(signature) = signature else { return Ok(()) };
-    let signed_value: T = serde_json::from_str(&signature.json)?;
+    let signed_value: T = signature.parse_copy()?;
     ensure!(
         serde_json::to_value(signed_value)? == serde_json::to_value(value)?,
         "it differs from the value that was signed"
