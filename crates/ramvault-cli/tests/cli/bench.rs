@@ -62,16 +62,17 @@ fn a_history_is_checked_across_a_killed_signer() {
     wait_until("the signer commits", || path.metadata().is_ok_and(|file| file.len() > 100_000));
     signer.kill().unwrap();
     signer.wait().unwrap();
-    for (signer_count, operation) in (2..).zip(["update", "write", "transfer", "update-many"]) {
+    // `--verify` attaches a second signer.
+    for (signer_count, operation) in (3..).step_by(2).zip(["update", "write", "transfer", "update-many"]) {
         let load = ["--op", operation, "--rate=500", "--seconds=0.2"];
         let report = run_bench(&cluster, &[&load[..], &[&history_option, "--force", "--verify"]].concat());
         let history = &report["history"];
         assert!(history["signer_count"] == signer_count && history["violation_count"] == 0, "{history}");
     }
 
-    // The last signer's first commit was read again. If it had been refused, that value would have no source.
+    // The last load's first commit was read again. If it had been refused, that value would have no source.
     let text = std::fs::read_to_string(&path).unwrap();
-    let (_, last_run) = text.rsplit_once("Attached").unwrap();
+    let last_run = text.rsplit("Attached").nth(1).unwrap();
     let first_return = last_run.lines().find(|line| line.contains("Returned")).unwrap();
     let (head, _) = first_return.split_once(r#"{"Succeeded""#).unwrap();
     let refusal = format!(r#"{head}{{"Refused":"Conflict"}}}}}}"#);

@@ -340,7 +340,7 @@ impl ArrayWriter {
         if matches!(self.state, attach::State::Idle | attach::State::Fenced) {
             return None;
         }
-        let read_deadline = self.reads.find_deadline();
+        let read_deadline = self.reads.find_deadline(self.config.read_timeout);
         let report_deadline = self.get_report_deadline();
         find_earliest([
             self.send_deadline,

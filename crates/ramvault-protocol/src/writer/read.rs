@@ -10,7 +10,7 @@ use super::headers::{decrypt_header, resolve_header};
 use super::log::SectorWrite;
 use super::read_window::ReadWindow;
 use super::{ArrayWriter, WriterConfig};
-use crate::backoff::{compute_backoff, find_earliest};
+use crate::backoff::{compute_backoff, find_earliest, is_due};
 use crate::gather::{Gather, Resolution};
 use crate::member::Shortage;
 use crate::message::Body;
@@ -89,12 +89,21 @@ pub(super) struct Reads {
     queue: VecDeque<Read>,
     batches: Vec<ReadBatch>,
     window: ReadWindow,
+    /// When a batch last got its quorum.
+    progress_time: Option<Timestamp>,
 }
 
 impl Reads {
-    pub fn find_deadline(&self) -> Option<Timestamp> {
+    pub fn find_deadline(&self, timeout: Duration) -> Option<Timestamp> {
         let retry_time = self.batches.iter().map(ReadBatch::get_due_time).min();
-        find_earliest([retry_time, self.queue.front().map(|read| read.deadline)])
+        find_earliest([retry_time, self.find_queue_deadline(timeout)])
+    }
+
+    /// While batches finish, a read that waits for the window keeps its position for up to another `timeout`.
+    fn find_queue_deadline(&self, timeout: Duration) -> Option<Timestamp> {
+        let Read { deadline, is_sent, .. } = *self.queue.front()?;
+        let progress_time = self.progress_time.filter(|_| !is_sent);
+        Some(progress_time.map_or(deadline, |time| (time + timeout / 5).clamp(deadline, deadline + timeout)))
     }
 
     /// A batch that has timed out does not count, because it may never finish.
@@ -164,7 +173,9 @@ impl ArrayWriter {
     }
 
     pub(super) fn expire_reads(&mut self) {
-        while let Some(read) = self.reads.queue.pop_front_if(|read| read.deadline <= self.now) {
+        while is_due(self.reads.find_queue_deadline(self.config.read_timeout), self.now)
+            && let Some(read) = self.reads.queue.pop_front()
+        {
             let result = Err(ReadError::Unavailable(self.describe_unavailability()));
             self.events.push_back(ArrayEvent::Read { token: read.token, result });
         }
@@ -384,6 +395,7 @@ impl ArrayWriter {
         if batch.gather.has_quorum() {
             let batch = self.reads.batches.swap_remove(index);
             if batch.kind == ReadKind::Value && !batch.is_suspect {
+                self.reads.progress_time = Some(self.now);
                 let limits = &self.config.limits;
                 let is_full = batch.reads.len() >= limits.fetch_sectors;
                 self.reads.window.add_sample(
