@@ -205,7 +205,8 @@ impl Supervisor {
         loop {
             ensure!(table.drain_margins.is_none(), "the host is drained");
             let slot = table.slots.get(&id).with_context(|| format!("the founder of {id} was stopped"))?;
-            if let Some(member) = slot.get_target_member() {
+            // That of an interrupted `create` may not have been wiped yet.
+            if let Some(member) = slot.get_target_member().filter(|member| !member.is_ending()) {
                 let (member, address) = (member.clone(), slot.advertised_address);
                 drop(table);
                 let (boot_key, evidence) = member.wait_for_attestation(id, deadline)?;
@@ -385,7 +386,8 @@ impl Supervisor {
         let is_foreign = |port| {
             !table.standby_ports.contains(port) && PortLock::is_held(SocketAddr::new(self.shared.ip, port))
         };
-        let is_taken = |port| table.ports.contains_key(&port) || is_foreign(port);
+        let spare_port = table.spare_address.map(|spare| spare.listen_address.port());
+        let is_taken = |port| table.ports.contains_key(&port) || spare_port == Some(port) || is_foreign(port);
         let is_reserved = |port| is_taken(port) || table.standby_ports.contains(port);
         // A member needs a port more than a free standby does.
         PortReservation::reserve_in_range(self.shared.ip, ports.clone(), is_reserved)

@@ -253,6 +253,10 @@ impl HostedMember {
             && self.enclave.state.lock().silent_since.is_some_and(|time| time < created_at)
     }
 
+    pub(in crate::supervisor) fn is_ending(&self) -> bool {
+        self.lock_state().is_ending
+    }
+
     pub(in crate::supervisor) fn is_adopted(&self) -> bool {
         self.lock_state().is_adopted
     }
@@ -378,6 +382,7 @@ impl HostedMember {
         match (refusal, member.key.zip(member.evidence.clone()), &state.exit_cause) {
             (Some(refusal), ..) => Err(anyhow!("the enclave of {id} refused to start: {refusal}")),
             (_, _, Some(cause)) => Err(anyhow!("the enclave of {id} ended during its start: {cause}")),
+            _ if member.is_ending || member.has_ended => Err(anyhow!("the founder of {id} was stopped")),
             (_, None, _) => Err(anyhow!("the enclave of {id} did not report a boot key in time")),
             (_, Some(attestation), _) => Ok(attestation),
         }

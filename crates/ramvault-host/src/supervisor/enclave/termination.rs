@@ -98,6 +98,7 @@ impl Enclave {
 
     /// Ends a member that has a [`Proof::Final`].
     pub(super) fn end_member(&self, state: &mut State, index: MemberIndex) {
+        state.members.entry(index).and_modify(|member| member.is_ending = true);
         if self.is_shared() {
             self.send_end_request(state, index);
         }

@@ -199,3 +199,15 @@ fn an_adopted_enclave_gets_evidence_once_its_build_is_known_and_again_when_that_
     }
     assert!(!fixture.was_killed());
 }
+
+#[test]
+fn a_founder_that_is_being_ended_offers_no_key() {
+    let fixture = Fixture::new(EnclaveKind::Shared);
+    fixture.enclave.state.lock().certificate = Some(fixture.certificate.clone());
+    let member = fixture.enclave.create_member(ID, false);
+    fixture.send_response(&Response::MemberKey(NodeKey([7; 32])));
+    assert!(member.wait_for_attestation(ID, Instant::now()).is_ok());
+    assert!(member.end_if_unassigned());
+    assert!(member.wait_for_attestation(ID, Instant::now()).unwrap_err().to_string().contains("was stopped"));
+    assert!(!fixture.was_killed());
+}
