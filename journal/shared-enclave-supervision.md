@@ -17,7 +17,7 @@ So the kinds differ in how a request is wrapped, and in who ends the process. A 
 
 The old code wrote each request whole or dropped it. 64 assignments exceed the socket's buffer, so there is now a bounded queue. It needs no `EPOLLOUT`, because a full buffer means that a response will come.
 
-An adopted shared enclave names its members by array id, and they get their slots from the layout. Storing the array's index in the enclave would have avoided that step, but an index means nothing once an enclave serves several volumes.
+An enclave lists its members by array id, because an index means nothing once it serves several volumes. **Wrong guess: that the layout could always translate that.** When every host has lost its state file, the commands need the members' reports before they publish a layout again. So a member's socket name also has the host's index.
 
 ## When a process may be killed
 

@@ -168,6 +168,9 @@ pub struct Assignment {
     /// Those of `dead_members` that the host saw exit. Only for these does a cache array seal without an operator.
     #[serde(default)]
     pub exited_members: Vec<NodeKey>,
+    /// The host's number for the array. The enclave only publishes it, for a later host that has no layout.
+    #[serde(default)]
+    pub array_index: Option<usize>,
 }
 
 impl Assignment {
@@ -188,6 +191,7 @@ impl Assignment {
             incumbent_address: None,
             dead_members: None,
             exited_members: Vec::new(),
+            array_index: None,
         }
     }
 }

@@ -7,7 +7,7 @@ use std::os::unix::net::{SocketAddr, UnixStream};
 
 use mio::net::UnixListener;
 use mio::{Interest, Registry, Token};
-use ramvault_protocol::{ArrayId, Slot};
+use ramvault_protocol::ArrayId;
 
 use super::connection::Connection;
 use super::{EndedMember, MemberRequest, Request, RequestError, Response};
@@ -59,12 +59,17 @@ impl ControlServer {
                 }
                 Request::ForBootMember(MemberRequest::Assign(ref assignment))
                 | Request::ForMember { request: MemberRequest::Assign(ref assignment), .. } => {
-                    let (array_id, slot) = (assignment.genesis.compute_id(), assignment.slot);
+                    let array_id = assignment.genesis.compute_id();
+                    let index_field =
+                        assignment.array_index.map(|index| format!("{index}/")).unwrap_or_default();
+                    let slot_fields = format!("{index_field}{}", assignment.slot);
                     let response = handle_request(request)?;
                     has_new_member = true;
                     // Without it, a later host only cannot replace this enclave while it hangs.
-                    let listener =
-                        self.listener.as_ref().and_then(|listener| publish_array(listener, array_id, slot));
+                    let listener = self
+                        .listener
+                        .as_ref()
+                        .and_then(|listener| publish_array(listener, array_id, &slot_fields));
                     self.array_listeners.extend(listener.map(|listener| (array_id, listener)));
                     Ok(response)
                 }
@@ -118,17 +123,19 @@ impl ControlServer {
     }
 }
 
-/// For each assigned member, an enclave listens at this abstract name followed by `SLOT/ARRAY_ID`, so that a host can
-/// identify it while it hangs. Release 0.3.0 omits `SLOT/`. `socket_name` is that of its control socket, whose last field is random.
+/// For each assigned member, an enclave listens at this abstract name followed by `[ARRAY_INDEX/]SLOT/ARRAY_ID`, so
+/// that a host can identify it while it hangs. Release 0.3.0 has only `ARRAY_ID`.
+/// `socket_name` is that of its control socket, whose last field is random.
 pub fn create_array_socket_prefix(socket_name: &str) -> String {
     format!("ramvault-array/{}/", socket_name.rsplit('/').next().unwrap_or_default())
 }
 
-fn publish_array(listener: &UnixListener, array_id: ArrayId, slot: Slot) -> Option<UnixListener> {
+fn publish_array(listener: &UnixListener, array_id: ArrayId, slot_fields: &str) -> Option<UnixListener> {
     let address = listener.local_addr().ok()?;
     let prefix = create_array_socket_prefix(str::from_utf8(address.as_abstract_name()?).ok()?);
     let digits = String::from_iter(array_id.0.map(|byte| format!("{byte:02x}")));
-    UnixListener::bind_addr(&SocketAddr::from_abstract_name(format!("{prefix}{slot}/{digits}")).ok()?).ok()
+    UnixListener::bind_addr(&SocketAddr::from_abstract_name(format!("{prefix}{slot_fields}/{digits}")).ok()?)
+        .ok()
 }
 
 fn bind_listener(name: &str, registry: &Registry) -> Result<UnixListener, RequestError> {

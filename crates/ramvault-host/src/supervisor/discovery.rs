@@ -99,6 +99,7 @@ pub(super) struct FoundEnclave {
 
 pub(super) struct PublishedMember {
     pub array_id: ArrayId,
+    pub array_index: Option<usize>,
     pub slot: u8,
 }
 
@@ -107,13 +108,14 @@ impl FoundEnclave {
     pub fn list_published_members(&self) -> Vec<PublishedMember> {
         let parse_name = |name: &String| {
             let pid = get_peer_credentials(connect_socket(name).ok()?).ok()?.pid;
-            let mut fields = name.rsplit('/');
+            let mut fields = name.strip_prefix(&create_array_socket_prefix(&self.socket_name))?.rsplit('/');
             let array_id = ArrayId(hex::decode(fields.next()?).ok()?.try_into().ok()?);
             let slot = match self.kind {
                 EnclaveKind::Dedicated(id) => id.slot,
                 EnclaveKind::Shared => fields.next()?.parse().ok()?,
             };
-            (pid as u32 == self.process.pid).then_some(PublishedMember { array_id, slot })
+            let array_index = fields.next().and_then(|field| field.parse().ok());
+            (pid as u32 == self.process.pid).then_some(PublishedMember { array_id, array_index, slot })
         };
         self.array_socket_names.iter().filter_map(parse_name).collect()
     }

@@ -34,6 +34,7 @@ use super::discovery::{EnclaveKind, EnclaveLabel, FoundEnclave, PublishedMember}
 use super::line_reader::LineReader;
 use super::process::Process;
 use super::sharing::{EnclaveView, Standing};
+use crate::SlotId;
 
 /// Nitro's evidence expires after 3 hours, so two renewals may fail.
 const EVIDENCE_RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
@@ -174,8 +175,9 @@ impl Enclave {
                 enclave.send_status_request(&mut state, index);
             }
             EnclaveKind::Shared => {
-                for PublishedMember { array_id, slot } in published_members {
-                    state.insert_member(MemberState::new_adopted(None, Some(array_id), slot));
+                for PublishedMember { array_id, array_index, slot } in published_members {
+                    let id = array_index.map(|array| SlotId { array, slot });
+                    state.insert_member(MemberState::new_adopted(id, Some(array_id), slot));
                 }
             }
         }

@@ -38,7 +38,7 @@ pub(super) struct SlotTable {
     pub slots: BTreeMap<SlotId, SlotState>,
     /// Those of the slots and of the enclaves, by number. The enclaves of clones are in none.
     pub ports: BTreeMap<u16, Port>,
-    /// The layout's arrays. A shared enclave knows its members only by their array's id.
+    /// The layout's arrays. A shared enclave lists its members, also the wiped ones, by their array's id.
     pub array_indexes: HashMap<ArrayId, usize>,
     /// All that the layout names. An adopted enclave needs its own for new members and to renew its evidence.
     pub certificates: Vec<ReleaseCertificate>,

@@ -9,6 +9,8 @@ use ramvault_enclave::control::{ControlClient, Request};
 use ramvault_host::{ClusterStatus, SlotStatus};
 
 use super::fixture::is_running;
+use super::silent_members::start_deployment;
+use crate::support::deployment::TestHost;
 use crate::support::{Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 
 const HOME_COUNT: usize = 3;
@@ -119,6 +121,18 @@ fn a_paused_shared_enclave_is_adopted_with_its_members() {
     assert_eq!(cluster.list_member_pids(), pids);
     assert!(cluster.wait_for_reports().iter_members().all(|member| member.restart_count == 0));
     cluster.assert_restarts();
+}
+
+#[test]
+fn hosts_without_a_layout_report_the_members_of_their_shared_enclaves() {
+    let (cluster, mut hosts) = start_deployment(5, &["--members-per-enclave=2"]);
+    let pids = cluster.list_member_pids();
+    assert_eq!(BTreeSet::from_iter(&pids).len(), 13);
+    hosts.iter_mut().for_each(TestHost::kill_daemon);
+    hosts.iter().for_each(TestHost::remove_state);
+    hosts.iter_mut().for_each(TestHost::start);
+    assert_eq!(cluster.list_member_pids(), pids);
+    assert!(cluster.get_status().hosts.iter().all(|host| host.layout_generation.is_none()));
 }
 
 #[test]

@@ -136,6 +136,7 @@ impl Enclave {
                 .then(|| self.primary_address.into()),
             dead_members: dead_members.clone().map(|members| members.keys),
             exited_members: dead_members.clone().unwrap_or_default().exited_keys,
+            array_index: member.id.map(|id| id.array),
         };
         if let Some(affinity) = planned.cpu_affinity.as_ref().filter(|affinity| affinity.cpus != state.cpus) {
             affinity.pin_process(self.pid());

@@ -30,7 +30,7 @@ pub(super) type MemberIndex = u64;
 pub(super) struct MemberState {
     /// Each handle has a clone.
     handle_token: Arc<()>,
-    /// Absent for an adopted member of a shared enclave, until a layout lists its array.
+    /// Absent for an adopted member that its shared enclave has not published, until a layout lists its array.
     pub id: Option<SlotId>,
     pub slot: u8,
     /// That of its assignment, or what its enclave has published.

@@ -9,7 +9,6 @@ use rustix::process::Pid;
 
 use super::termination::MAX_DEDICATED_BATCH_REQUESTS;
 use super::*;
-use crate::SlotId;
 use crate::supervisor::replaced_members::HungEnclave;
 
 const ID: SlotId = SlotId { array: 0, slot: 0 };
