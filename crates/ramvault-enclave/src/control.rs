@@ -127,7 +127,7 @@ pub enum MemberRequest {
 pub struct Assignment {
     pub genesis: Genesis,
     pub slot: Slot,
-    /// Covers the member's key, for the handshake of protocol version 5.
+    /// Covers the member's key, for peers of protocol version 5. Others need only [`Request::Attest`].
     #[serde(default)]
     pub evidence: Option<Evidence>,
     /// The advertised addresses, by slot. The entry at `slot` is what this enclave advertises; without

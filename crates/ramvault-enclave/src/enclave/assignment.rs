@@ -1,6 +1,6 @@
 //! Checks an assignment, builds its member and gives that to its lane.
 
-use ramvault_channel::{EvidenceVerifier, generate_random_bytes};
+use ramvault_channel::{Evidence, EvidenceVerifier, generate_random_bytes};
 use ramvault_protocol::{Identity, JoinPolicy, MemberSetup, MemoryPlan, NodeKey, Role, Segment, Service};
 use ramvault_transport::{EndpointSetup, MemberEndpoint};
 
@@ -92,13 +92,28 @@ impl Enclave {
         Ok(())
     }
 
-    /// The array's members would refuse the same evidence.
+    /// The array's members would refuse the same evidence. Peers must see one release in both kinds of handshake.
     fn verify_identity(&self, key: NodeKey, assignment: &Assignment) -> Result<Identity, RequestError> {
         let Assignment { genesis, evidence, .. } = assignment;
         let mut verifier =
             EvidenceVerifier::simulated(genesis.platform_key, genesis.release_key, genesis.min_release);
-        let evidence = evidence.as_ref().ok_or_else(|| create_error("it has no evidence"))?;
-        verifier.verify_evidence(key, evidence).map_err(RequestError::InvalidEvidence)
+        let mut verify_release = |key, evidence: &Option<Evidence>| {
+            let result =
+                evidence.as_ref().map(|evidence| verifier.verify_evidence(key, evidence)).transpose();
+            result
+                .map(|identity| identity.map(|identity| identity.release))
+                .map_err(RequestError::InvalidEvidence)
+        };
+        match (
+            verify_release(key, evidence)?,
+            verify_release(self.enclave_key.get_public_key(), &self.evidence)?,
+        ) {
+            (None, None) => Err(create_error("it has no evidence, and the host has sent no Attest")),
+            (Some(release), Some(enclave_release)) if release != enclave_release => Err(create_error(
+                format!("its evidence has release {release}, and the enclave's {enclave_release}"),
+            )),
+            (Some(release), _) | (_, Some(release)) => Ok(Identity { key, release }),
+        }
     }
 
     /// `budget_bytes` limits this table, and `MAX_TABLE_BYTES` all of them.

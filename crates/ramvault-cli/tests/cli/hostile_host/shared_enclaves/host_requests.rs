@@ -212,3 +212,17 @@ fn a_later_host_finds_each_member_hears_of_its_end_and_ends_the_empty_enclave() 
     enclave.send_request(Request::Exit).unwrap();
     assert!(enclave.process.wait().unwrap().success());
 }
+
+#[test]
+fn refuses_a_member_whose_array_would_not_accept_the_enclave_or_would_see_two_releases() {
+    let mut enclave = SharedEnclave::start(1);
+    let key = enclave.create_member();
+    let assignment = create_assignment(key, &create_genesis(&[key]), 0, &[]);
+    let evidence = Some(KEYS.create_evidence(key, FOUNDER_RELEASE + 1));
+    let result = enclave.assign_member(key, Assignment { evidence, ..assignment.clone() });
+    assert!(matches!(result, Err(RequestError::InvalidAssignment { .. })), "{result:?}");
+    let genesis = Genesis { platform_key: [1; 32], ..assignment.genesis.clone() };
+    let result = enclave.assign_member(key, Assignment { genesis, ..assignment.clone() });
+    assert_eq!(result, Err(RequestError::InvalidEvidence(ramvault_channel::Refusal::InvalidQuote)));
+    enclave.assign_member(key, assignment).unwrap();
+}

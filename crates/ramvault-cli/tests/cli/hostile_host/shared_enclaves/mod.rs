@@ -99,9 +99,11 @@ impl Drop for SharedEnclave {
     }
 }
 
+/// It relies on the evidence of the enclave's key.
 fn create_assignment(key: NodeKey, genesis: &Genesis, slot: usize, addresses: &[Address]) -> Assignment {
-    let addresses = addresses.iter().cloned().map(Some).collect();
-    Assignment::new(genesis.clone(), Slot(slot as u8), KEYS.create_evidence(key, FOUNDER_RELEASE), addresses)
+    let (addresses, evidence) =
+        (addresses.iter().cloned().map(Some).collect(), KEYS.create_evidence(key, FOUNDER_RELEASE));
+    Assignment { evidence: None, ..Assignment::new(genesis.clone(), Slot(slot as u8), evidence, addresses) }
 }
 
 /// The enclaves of one placement group, by slot.

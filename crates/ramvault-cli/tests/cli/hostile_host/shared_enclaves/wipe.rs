@@ -61,7 +61,11 @@ fn a_member_that_ends_leaves_no_shard_in_its_enclave() {
         });
         assert_eq!(enclave.wait_for_end(key), cause);
         let mappings = dump_memory(enclave, &memory);
-        assert!(!has_match(&searcher, &mappings), "a shard has outlasted its member: {cause:?}");
+        let locate_matches = |bytes: &Vec<u8>| {
+            Vec::from_iter(searcher.find_iter(bytes).map(|found| (found.start(), bytes.len())))
+        };
+        let matches = Vec::from_iter(mappings.iter().flat_map(locate_matches));
+        assert!(matches.is_empty(), "{cause:?}: fragments remain at (offset, mapping size) {matches:?}");
         assert!(has_match(&create_searcher(&other_shards), &mappings));
         volumes.iter().for_each(|volume| assert_sectors(volume, 0..SECTOR_COUNT.into(), 1));
     }
