@@ -214,7 +214,15 @@ impl Transport {
                     }
                 }
                 None if self.shared.links.read_next_link(now) => {}
-                None => return None,
+                None => {
+                    // The unused bytes of an event are copies from the stack, and can be part of another member's
+                    // shard. An enclave's allocator wipes a queue that is freed.
+                    if self.enclave_key.is_some() {
+                        self.shared.events.shrink_to_fit();
+                        self.shared.links.events.shrink_to_fit();
+                    }
+                    return None;
+                }
             }
         }
     }

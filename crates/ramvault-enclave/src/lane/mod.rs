@@ -113,6 +113,25 @@ impl Lane {
     // Its frame must be below that of the caller, which wipes it.
     #[inline(never)]
     fn run_iteration(&mut self, now: Timestamp, job: Option<Job>) {
+        self.handle_input(now);
+        if self.transport.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            // A new link outlasts the members, and its unused bytes are copies from the stack.
+            wipe_stack();
+        }
+        self.transport.handle_timeout(now);
+        self.flush_output(now);
+        self.handle_timers(now);
+        if let Some(job) = job {
+            job(self, now);
+        }
+        self.flush_output(now);
+        if let Some(is_active) = self.scheduling.record_traffic(now, self.transport.get_traffic_bytes()) {
+            self.notices.push(Notice::Burst { is_active });
+        }
+    }
+
+    #[inline(never)]
+    fn handle_input(&mut self, now: Timestamp) {
         let mut has_client_input = false;
         while let Some((id, event)) = self.transport.poll_event(now) {
             match event {
@@ -128,16 +147,6 @@ impl Lane {
                 _ => {}
             }
             self.call_member(now, id, |member, endpoint| member.handle_event(now, event, endpoint));
-        }
-        self.transport.handle_timeout(now);
-        self.flush_output(now);
-        self.handle_timers(now);
-        if let Some(job) = job {
-            job(self, now);
-        }
-        self.flush_output(now);
-        if let Some(is_active) = self.scheduling.record_traffic(now, self.transport.get_traffic_bytes()) {
-            self.notices.push(Notice::Burst { is_active });
         }
     }
 

@@ -328,7 +328,13 @@ impl Member {
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
-        self.take_ack().or_else(|| self.outbox.pop_front())
+        let transmit = self.take_ack().or_else(|| self.outbox.pop_front());
+        if transmit.is_none() {
+            // The unused bytes of a message are copies from the stack, and can be part of a shard that is erased later.
+            self.outbox.shrink_to_fit();
+            self.loopback.shrink_to_fit();
+        }
+        transmit
     }
 
     fn is_listed(&self) -> bool {
