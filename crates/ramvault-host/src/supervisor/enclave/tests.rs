@@ -1,3 +1,5 @@
+mod sites;
+
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
@@ -24,10 +26,14 @@ struct Fixture {
 
 impl Fixture {
     fn new(kind: EnclaveKind) -> Self {
+        Self::new_at_port(kind, 1)
+    }
+
+    fn new_at_port(kind: EnclaveKind, port: u16) -> Self {
         let child = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
         let (host_socket, socket) = UnixStream::pair().unwrap();
         let certificate = ReleaseKey::generate().sign_release(Measurement([0; 32]), 1);
-        let address = ([127, 0, 0, 1], 1).into();
+        let address = ([127, 0, 0, 1], port).into();
         let (label, process) =
             (EnclaveLabel::new(&certificate, address), Process::open(Pid::from_child(&child)));
         let descriptors = (host_socket, io::pipe().unwrap().0.into());
