@@ -20,16 +20,13 @@ impl HeaderOracle {
     pub(super) fn check_header(
         &self,
         key: NodeKey,
-        has_finished_repairs: bool,
+        may_be_missing: bool,
         exceeds_fault_limit: bool,
         held: HeldShard<'_>,
         write: &SectorWrite,
     ) {
         let HeldShard { location, sector, version, header, .. } = held;
-        // A refill can supply only the version of a sector that is being written. Its repair precedes the vote,
-        // and fails only if the sector is corrupt beyond the fault limit.
-        let is_optional =
-            !self.is_required || ((!has_finished_repairs || exceeds_fault_limit) && held.bytes.is_none());
+        let is_optional = may_be_missing || !self.is_required;
         // Only the signer can tell a corrupt header from the intact one of a corrupt cell.
         let may_be_copied = |header| exceeds_fault_limit && self.unverified_headers.contains(header);
         assert!(

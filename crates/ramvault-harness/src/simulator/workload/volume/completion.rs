@@ -65,8 +65,11 @@ impl VolumeWorkload {
         let has_timed_out =
             matches!(result, Err(VolumeError::Unavailable(_) | VolumeError::OutcomeUnknown(_)));
         // A signer refuses at once until its next retry shows that an array has regained its read quorum.
-        let is_before_retry = matches!(result, Err(VolumeError::Unavailable(UnavailableCause::Array { .. })))
-            && (0..cluster.get_array_count()).any(|array| cluster.has_exceeded_limit(array))
+        let has_exceeded_limit = |name| {
+            (0..cluster.get_array_count())
+                .any(|array| self.layout.get_array_name(array) == name && cluster.has_exceeded_limit(array))
+        };
+        let is_before_retry = matches!(result, Err(VolumeError::Unavailable(UnavailableCause::Array { array, .. })) if has_exceeded_limit(array))
             && self.final_start_time.is_some_and(|time| cluster.get_time() <= time + MAX_RETRY_INTERVAL);
         assert!(
             self.may_time_out || !has_timed_out || is_before_retry || waits_for_stale_hold(cluster, request),

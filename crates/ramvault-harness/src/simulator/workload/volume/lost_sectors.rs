@@ -43,7 +43,7 @@ impl VolumeWorkload {
                         && !(is_in_memory && signer.acknowledged_writes.contains(&(sector, version)))
                 })
                 // Protocol version 5 drops the headers, without which no copy is provably current.
-                || (!oracle.version_5_keys.is_empty() && oracle.iter_undecodable_plaintexts().next().is_some())
+                || (!oracle.version_5_keys.is_empty() && oracle.iter_undecodable_plaintexts().any(|value| sectors.contains(&parse_header(value).0)))
         };
         (0..cluster.get_array_count()).any(has_lost_value)
     }
