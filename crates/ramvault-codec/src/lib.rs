@@ -22,4 +22,4 @@ pub use geometry::{Geometry, GeometryError};
 pub use header::{EncryptedHeader, HeaderCipher};
 pub use secret::{SecretBytes, rely_on_zeroing_allocator, wipe};
 pub use stripe::{StripeId, VerifiedStripe};
-pub use tag::{ShardTagger, compute_digest};
+pub use tag::{ShardTag, ShardTagger, compute_digest};

@@ -6,6 +6,10 @@ use aws_lc_rs::digest;
 
 use crate::{KeyPurpose, derive_key, wipe};
 
+/// The first half of an AEGIS tag. Only its member can test a guess, and repairs the cell after each wrong one
+/// (`journal/cell-counters.md`).
+pub type ShardTag = [u8; 8];
+
 /// Authenticates stored shards under a member-local key.
 ///
 /// A tag is AEGIS over an empty plaintext with the message as associated data, which takes half
@@ -26,23 +30,20 @@ impl ShardTagger {
 
     /// The caller must never use one `nonce` for two different messages.
     #[inline]
-    pub fn compute_tag(&self, nonce: [u8; 16], message: &[u8]) -> [u8; 16] {
-        if self.is_wide {
+    pub fn compute_tag(&self, nonce: [u8; 16], message: &[u8]) -> ShardTag {
+        let tag: [u8; 16] = if self.is_wide {
             Aegis128X4::new(&self.key, &nonce).encrypt_in_place(&mut [], message)
         } else {
             Aegis128L::new(&self.key, &nonce).encrypt_in_place(&mut [], message)
-        }
+        };
+        *tag.first_chunk().expect("a ShardTag is shorter than an AEGIS tag")
     }
 
-    /// Compares in constant time.
+    /// Compares in constant time, because a tag is one machine word.
     #[must_use]
     #[inline]
-    pub fn verify_tag(&self, nonce: [u8; 16], message: &[u8], tag: &[u8; 16]) -> bool {
-        if self.is_wide {
-            Aegis128X4::new(&self.key, &nonce).decrypt_in_place(&mut [], tag, message).is_ok()
-        } else {
-            Aegis128L::new(&self.key, &nonce).decrypt_in_place(&mut [], tag, message).is_ok()
-        }
+    pub fn verify_tag(&self, nonce: [u8; 16], message: &[u8], tag: &ShardTag) -> bool {
+        u64::from_ne_bytes(self.compute_tag(nonce, message)) == u64::from_ne_bytes(*tag)
     }
 }
 

@@ -96,7 +96,7 @@ fn a_refused_assignment_changes_nothing() {
     );
     assert_eq!(
         assign_modified(&|assignment| assignment.table_budget_bytes = Some(1000)),
-        RequestError::TableExceedsBudget { table_bytes: 448_000, budget_bytes: 1000 }
+        RequestError::TableExceedsBudget { table_bytes: 432_000, budget_bytes: 1000 }
     );
     let error = assign_modified(&|assignment| assignment.genesis.sector_count = u32::MAX);
     assert!(matches!(error, RequestError::TableExceedsBudget { .. }), "{error}");
@@ -141,7 +141,7 @@ fn refuses_orders_from_another_release_key_and_unknown_slots() {
 
 #[test]
 fn an_idle_enclave_is_small_and_reports_its_protections() {
-    // The table has 448 MB, none of which is touched.
+    // The table has 432 MB, none of which is touched.
     let mut array = start_array(1_000_000);
     let enclave = &mut array.enclaves[0];
     wait_with_timeout("the peers connect", TIMEOUT, || {
@@ -238,9 +238,9 @@ fn the_largest_table_is_mapped_untouched_or_refused_with_both_sizes() {
     let assignment = array.create_assignment(0);
     let enclave = &mut array.enclaves[0];
     match enclave.control.assign(assignment, CONTROL_TIMEOUT) {
-        Ok(()) => assert_eq!(enclave.get_status().table_bytes, 76_000_000 * 448),
+        Ok(()) => assert_eq!(enclave.get_status().table_bytes, 76_000_000 * 432),
         Err(ControlError::Refused(RequestError::TableExceedsMemory { table_bytes, available_bytes })) => {
-            assert!(table_bytes == 76_000_000 * 488 && available_bytes < table_bytes);
+            assert!(table_bytes == 76_000_000 * 472 && available_bytes < table_bytes);
         }
         Err(error) => panic!("{error}"),
     }

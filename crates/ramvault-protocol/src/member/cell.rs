@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ramvault_codec::{Geometry, SecretBytes, ShardTagger, wipe};
+use ramvault_codec::{Geometry, SecretBytes, ShardTag, ShardTagger, wipe};
 
 use crate::{SectorIndex, Version};
 
@@ -11,14 +11,12 @@ use crate::{SectorIndex, Version};
 pub struct CellLayout;
 
 impl CellLayout {
-    /// Covers the rest of the cell and, through its nonce, the sector and the shard index.
-    pub const TAG: Range<usize> = 0..16;
+    /// Covers the rest of the cell and, through its nonce, the sector, the shard index and the cell's counter.
+    pub const TAG: Range<usize> = 0..8;
     /// Little endian.
-    pub const VERSION: Range<usize> = 16..24;
-    /// A [`CellCounter`], little endian.
-    const COUNTER: Range<usize> = 24..32;
+    pub const VERSION: Range<usize> = 8..16;
     /// The shard follows the header.
-    pub const HEADER_BYTES: usize = 32;
+    pub const HEADER_BYTES: usize = 16;
 
     pub const fn get_cell_bytes(geometry: Geometry) -> usize {
         Self::HEADER_BYTES + geometry.shard_bytes()
@@ -51,8 +49,7 @@ const KIND_SHIFT: u32 = 56;
 /// The number of tags that the member had computed, below the cell's kind in the top byte. No two cells share
 /// one, so it makes each nonce unique although a rollback repeats versions.
 ///
-/// The member keeps a copy outside the cell and accepts only a cell that matches it. An old cell has a valid
-/// tag and a zeroed one needs none, so nothing else reveals them.
+/// The member keeps it outside the cell, so the tag of an old cell fails, and a zeroed cell is not unwritten.
 pub(super) type CellCounter = u64;
 
 /// Zero, so that the counters of an empty table need no resident memory.
@@ -67,15 +64,13 @@ pub(super) struct CellAddress {
     pub is_spare: bool,
 }
 
-pub(super) type Tag = [u8; CellLayout::TAG.end];
-
 /// A spare or provisional cell. Its tag and counter are kept with the member's bookkeeping, so no other bytes
 /// are valid in its place, and changed `bytes` cannot choose the counter that the table will accept.
 #[derive(Clone, Copy)]
 pub(super) struct LogCell<'a> {
     pub sector: SectorIndex,
     pub counter: CellCounter,
-    pub tag: Tag,
+    pub tag: ShardTag,
     /// `None` for a missing spare.
     pub bytes: Option<&'a [u8]>,
 }
@@ -112,29 +107,31 @@ impl CellCodec {
         Self { tagger: ShardTagger::new(seed), tag_count: 0, shard_bytes: geometry.shard_bytes() }
     }
 
-    /// The header after the tag, with the address added to its version. The tag also covers the version
-    /// itself, so the sum determines the address. One vector operation builds it, because the cipher's load
-    /// of a nonce that was stored in pieces stalls for a quarter of a tag's time.
+    /// The tag also covers `version` itself, so its sum with the address determines the address.
     #[inline]
-    fn compute_nonce(address: CellAddress, cell: &[u8]) -> [u8; 16] {
-        let header = &cell[CellLayout::TAG.end..CellLayout::HEADER_BYTES];
-        let address = (u128::from(address.is_spare) << 32 | u128::from(address.sector.0)).to_le_bytes();
-        std::array::from_fn(|index| header[index].wrapping_add(address[index]))
+    fn compute_nonce(address: CellAddress, version: Version, counter: CellCounter) -> [u8; 16] {
+        let address = u64::from(address.is_spare) << 32 | u64::from(address.sector.0);
+        (u128::from(counter) << 64 | u128::from(version.0.wrapping_add(address))).to_le_bytes()
     }
 
-    /// Returns a header with a new counter and without a tag.
-    fn create_header(&mut self, version: Version, value: CellValue<'_>) -> [u8; CellLayout::HEADER_BYTES] {
+    /// Returns a new counter, and the tag of `cell`, which has `version` and `value`.
+    #[inline]
+    fn create_tag(
+        &mut self,
+        cell: &[u8],
+        address: CellAddress,
+        version: Version,
+        value: CellValue<'_>,
+    ) -> (CellCounter, ShardTag) {
         self.tag_count += 1;
-        let mut header = [0; CellLayout::HEADER_BYTES];
-        header[CellLayout::VERSION].copy_from_slice(&version.0.to_le_bytes());
         let kind = match value {
             CellValue::Empty => KIND_EMPTY,
             CellValue::Shard(_) => KIND_SHARD,
             CellValue::Missing => KIND_MISSING,
         };
         let counter = CellCounter::from(kind) << KIND_SHIFT | self.tag_count;
-        header[CellLayout::COUNTER].copy_from_slice(&counter.to_le_bytes());
-        header
+        let nonce = Self::compute_nonce(address, version, counter);
+        (counter, self.tagger.compute_tag(nonce, &cell[CellLayout::TAG.end..]))
     }
 
     /// Overwrites all of `cell`, and so erases the shard that it held. Returns its counter.
@@ -145,16 +142,14 @@ impl CellCodec {
         version: Version,
         value: CellValue<'_>,
     ) -> CellCounter {
-        let header = self.create_header(version, value);
-        cell[..CellLayout::HEADER_BYTES].copy_from_slice(&header);
+        cell[CellLayout::VERSION].copy_from_slice(&version.0.to_le_bytes());
         match value {
             CellValue::Shard(shard) => cell[CellLayout::HEADER_BYTES..].copy_from_slice(shard),
             CellValue::Empty | CellValue::Missing => wipe(&mut cell[CellLayout::HEADER_BYTES..]),
         }
-        let tag =
-            self.tagger.compute_tag(Self::compute_nonce(address, &header), &cell[CellLayout::TAG.end..]);
+        let (counter, tag) = self.create_tag(cell, address, version, value);
         cell[CellLayout::TAG].copy_from_slice(&tag);
-        peek_counter(&header)
+        counter
     }
 
     /// Appends the bytes of a [`LogCell`] to `output`, and returns its counter and tag.
@@ -164,18 +159,18 @@ impl CellCodec {
         address: CellAddress,
         version: Version,
         value: CellValue<'_>,
-    ) -> (CellCounter, Tag) {
-        let (header, offset) = (self.create_header(version, value), output.len());
+    ) -> (CellCounter, ShardTag) {
+        let (mut header, offset) = ([0; CellLayout::HEADER_BYTES], output.len());
+        header[CellLayout::VERSION].copy_from_slice(&version.0.to_le_bytes());
         output.extend_from_slice(&header);
         match value {
             CellValue::Shard(shard) => output.extend_from_slice(shard),
             CellValue::Empty | CellValue::Missing => _ = output.append_zeroed(self.shard_bytes),
         }
-        let covered = &output[offset + CellLayout::TAG.end..];
-        (peek_counter(&header), self.tagger.compute_tag(Self::compute_nonce(address, &header), covered))
+        self.create_tag(&output[offset..], address, version, value)
     }
 
-    /// Returns `None` if the tag is bad or the cell does not have `counter`. The version is then as
+    /// Returns `None` unless the tag is valid with `counter`. The version is then as
     /// untrustworthy as the shard.
     #[inline]
     pub fn read<'a>(
@@ -183,7 +178,7 @@ impl CellCodec {
         cell: &'a [u8],
         counter: CellCounter,
         address: CellAddress,
-        tag_mask: u128,
+        tag_mask: u64,
     ) -> Option<(Version, CellValue<'a>)> {
         if counter == UNWRITTEN_COUNTER {
             return has_zero_header(cell).then_some((Version(0), CellValue::Empty));
@@ -214,32 +209,27 @@ impl CellCodec {
         &self,
         cell: &'a [u8],
         counter: CellCounter,
-        tag: &Tag,
+        tag: &ShardTag,
         address: CellAddress,
     ) -> Option<(Version, CellValue<'a>)> {
-        // The counter, the nonce and the version all come from one copy of the header.
-        let header: [u8; CellLayout::HEADER_BYTES] = *cell.first_chunk()?;
-        if peek_counter(&header) != counter {
-            return None;
-        }
-        let covered = &cell[CellLayout::TAG.end..];
+        // The nonce and the result have the same copy of the version.
+        let (version, covered) = (peek_version(cell), &cell[CellLayout::TAG.end..]);
         let value = match get_kind(counter) {
             KIND_EMPTY => CellValue::Empty,
             KIND_SHARD => CellValue::Shard(&cell[CellLayout::HEADER_BYTES..]),
             KIND_MISSING => CellValue::Missing,
             _ => return None,
         };
-        self.tagger
-            .verify_tag(Self::compute_nonce(address, &header), covered, tag)
-            .then(|| (peek_version(&header), value))
+        let nonce = Self::compute_nonce(address, version, counter);
+        self.tagger.verify_tag(nonce, covered, tag).then_some((version, value))
     }
 }
 
 /// Returns the tag field of `cell` XOR `tag_mask`.
 #[inline]
-pub(super) fn mask_tag(cell: &[u8], tag_mask: u128) -> Tag {
-    let tag = cell[CellLayout::TAG].try_into().expect("the range has 16 bytes");
-    (u128::from_le_bytes(tag) ^ tag_mask).to_le_bytes()
+pub(super) fn mask_tag(cell: &[u8], tag_mask: u64) -> ShardTag {
+    let tag = cell[CellLayout::TAG].try_into().expect("the range has 8 bytes");
+    (u64::from_le_bytes(tag) ^ tag_mask).to_le_bytes()
 }
 
 pub(super) fn has_zero_header(cell: &[u8]) -> bool {
@@ -248,10 +238,6 @@ pub(super) fn has_zero_header(cell: &[u8]) -> bool {
 
 fn get_kind(counter: CellCounter) -> u8 {
     (counter >> KIND_SHIFT) as u8
-}
-
-fn peek_counter(header: &[u8; CellLayout::HEADER_BYTES]) -> CellCounter {
-    CellCounter::from_le_bytes(header[CellLayout::COUNTER].try_into().expect("the range has 8 bytes"))
 }
 
 /// Does not check the tag.

@@ -1,8 +1,8 @@
 //! The log's cells of one version, in one allocation (`journal/member-storage.md`).
 
-use ramvault_codec::{SecretBytes, wipe};
+use ramvault_codec::{SecretBytes, ShardTag, wipe};
 
-use super::cell::{CellAddress, CellCodec, CellCounter, CellValue, INVALID_COUNTER, LogCell, Tag};
+use super::cell::{CellAddress, CellCodec, CellCounter, CellValue, INVALID_COUNTER, LogCell};
 use crate::{SectorIndex, Version};
 
 #[derive(Clone, Copy)]
@@ -11,7 +11,7 @@ struct Item {
     /// `None` for a missing spare, which keeps the write in the log at no cost.
     cell_index: Option<u32>,
     counter: CellCounter,
-    tag: Tag,
+    tag: ShardTag,
 }
 
 /// At most one cell for each sector. Cells fill at least two thirds of the allocation.
@@ -57,8 +57,12 @@ impl CellBlock {
         value: CellValue<'_>,
     ) {
         let is_missing = value == CellValue::Missing;
-        let mut item =
-            Item { sector: address.sector, cell_index: None, counter: INVALID_COUNTER, tag: Tag::default() };
+        let mut item = Item {
+            sector: address.sector,
+            cell_index: None,
+            counter: INVALID_COUNTER,
+            tag: ShardTag::default(),
+        };
         if !(address.is_spare && is_missing) {
             item.cell_index = Some(self.reserve_cell());
             (item.counter, item.tag) = codec.append(&mut self.bytes, address, version, value);

@@ -12,6 +12,9 @@ use crate::shard_batch::{NO_HEADER, filter_header};
 /// Like `NO_HEADER`, for a sector that has a shard.
 const OMITTED_HEADER: EncryptedHeader = [u8::MAX; _];
 
+/// 2^64 divided by the golden ratio.
+const MASK_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
+
 pub(super) struct HeaderTable {
     /// Only a zeroed vector of bytes needs no resident memory.
     bytes: Vec<u8>,
@@ -38,10 +41,12 @@ impl HeaderTable {
 
     /// Returns what is XORed into the tag of the table's cell. A commit thus needs no second tag.
     #[inline]
-    pub fn compute_tag_mask(&self, sector: SectorIndex) -> u128 {
-        let halves = self.as_slice()[sector.0 as usize].as_chunks().0;
-        // The rotation keeps equal changes of both halves from cancelling.
-        u128::from_le_bytes(halves[0]).rotate_left(1) ^ u128::from_le_bytes(halves[1])
+    pub fn compute_tag_mask(&self, sector: SectorIndex) -> u64 {
+        let words = self.as_slice()[sector.0 as usize].as_chunks().0;
+        // The product keeps changes of several words from cancelling. Its factor is odd, so it loses no bit.
+        words.iter().fold(0, |mask, &word| {
+            (mask ^ u64::from_le_bytes(word)).wrapping_mul(MASK_FACTOR).rotate_left(32)
+        })
     }
 
     #[inline]

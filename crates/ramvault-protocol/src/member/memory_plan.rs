@@ -67,7 +67,7 @@ mod tests {
     #[test]
     fn resting_memory_is_within_155_percent_of_the_data() {
         let array_bytes = 13 * create_plan(1000, None).get_resting_bytes();
-        assert_eq!(array_bytes, 13 * 1000 * 488);
+        assert_eq!(array_bytes, 13 * 1000 * 472);
         assert!(100 * array_bytes <= 155 * 1000 * 4096);
     }
 
@@ -75,7 +75,7 @@ mod tests {
     fn the_default_plans_a_spare_per_sector_and_never_reaches_the_vacancy_threshold() {
         for sector_count in [1, 196_608, 262_144, 3_000_000, 24_800_000] {
             let plan = create_plan(sector_count, None);
-            assert_eq!(plan.spare_bytes, u64::from(sector_count) * 896);
+            assert_eq!(plan.spare_bytes, u64::from(sector_count) * 864);
             assert!(plan.spare_limit * 3 / 4 > u64::from(sector_count), "{plan:?}");
         }
     }
@@ -83,14 +83,14 @@ mod tests {
     #[test]
     fn a_large_table_leaves_the_rest_of_its_enclave_to_spares() {
         let plan = create_plan(50_000_000, None);
-        assert!((MAX_ENCLAVE_BYTES - 896..=MAX_ENCLAVE_BYTES).contains(&plan.get_total_bytes()), "{plan:?}");
+        assert!((MAX_ENCLAVE_BYTES - 864..=MAX_ENCLAVE_BYTES).contains(&plan.get_total_bytes()), "{plan:?}");
         assert_eq!(create_plan(76_000_000, None).spare_limit, 76_000_000 / 32);
     }
 
     #[test]
     fn an_explicit_limit_bounds_the_planned_spares() {
         let plan = create_plan(1000, Some(10));
-        assert_eq!((plan.spare_limit, plan.spare_bytes), (10, 8960));
-        assert_eq!(create_plan(1000, Some(u64::MAX)).spare_bytes, 896_000);
+        assert_eq!((plan.spare_limit, plan.spare_bytes), (10, 8640));
+        assert_eq!(create_plan(1000, Some(u64::MAX)).spare_bytes, 864_000);
     }
 }

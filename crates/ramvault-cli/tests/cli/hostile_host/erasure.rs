@@ -164,14 +164,12 @@ fn wait_erased_leaves_no_shard_in_any_member_under_load() {
     assert!(load_round_count.into_inner() > 1, "the load did not run");
 }
 
-/// Returns the shards of the cells at `version` outside the table, recognized by their header.
+/// Returns the shards of the cells at `version` outside the table, recognized by that version and a tag of zeros.
 fn find_provisional_shards(fixture: &Fixture, slot: u8, table_cell: &[u8], version: u64) -> Vec<Vec<u8>> {
     let mappings = fixture.open_memory(HOME, slot).unwrap().dump_writable_memory().unwrap();
-    // The rest of the header is a small counter and the cell's kind, so its last bytes are those of any cell.
-    let suffix = CellLayout::HEADER_BYTES - 6..CellLayout::HEADER_BYTES;
     let is_cell = |cell: &&[u8]| {
         get_version(cell) == version
-            && cell[suffix.clone()] == table_cell[suffix.clone()]
+            && cell[CellLayout::TAG].iter().all(|&byte| byte == 0)
             && cell[CellLayout::HEADER_BYTES..].iter().filter(|&&byte| byte == 0).count() < 20
     };
     let windows = mappings.iter().flat_map(|bytes| bytes.windows(table_cell.len()).step_by(8));

@@ -179,8 +179,8 @@ fn the_tables_of_an_enclave_share_one_budget() {
         enclave.assign_member(key, create_assignment(key, &genesis, 0, &[]))
     };
     assign_table(1_000_000).unwrap();
-    let (table_bytes, budget_bytes) = (76_000_000 * 448, ramvault_enclave::MAX_TABLE_BYTES - 1_000_000 * 448);
-    assert_eq!(assign_table(76_000_000), Err(RequestError::TableExceedsBudget { table_bytes, budget_bytes }));
+    let (table_bytes, budget_bytes) = (79_000_000 * 432, ramvault_enclave::MAX_TABLE_BYTES - 1_000_000 * 432);
+    assert_eq!(assign_table(79_000_000), Err(RequestError::TableExceedsBudget { table_bytes, budget_bytes }));
 }
 
 #[test]
