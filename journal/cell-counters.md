@@ -27,3 +27,18 @@ Their cost in throughput has not been measured.
 - "A matching counter means current" is false after a skipped write. A member does not store a late write over a damaged cell, and a host that then undid the
   damage had a valid old cell. The old adversary avoided this on purpose: it never flipped a bit twice. A skip now invalidates the counter.
 - With old cells detected by their owner, no sweep reached `repair_hints` any more. The adversary now also gives a wrong shard a valid tag, which it had never drawn.
+
+## With headers
+
+A 32-byte header per sector raised a home to 488 bytes, or 1.549 times the data, and the main job's volume to 1.60 times with its cache array. The target for the whole is 1.55, which leaves 472 bytes.
+
+| option | bytes | verdict |
+|---|---|---|
+| Drop the cell's copy of the counter. The nonce takes the one outside, so an old cell fails its tag | 480 | chosen, and not enough alone |
+| Also keep 64 bits of the tag | 472 | chosen |
+| Keep the 128-bit tag outside in place of the counter | 472 | Not built. Without a counter, nonces repeat, which needs AEGIS's MAC mode, and that copies its state several times per tag |
+
+Nobody but the member can test a guess of a tag, and each wrong one is counted and repaired. At a million guesses per second, one succeeds in about 600,000 years, and it forges one cell of one member. The signer still authenticates every sector with its own full tag.
+
+The computed sizes are 1.498 times for the homes and 1.546 with the default cache array, without each enclave's own 4 MiB.
+`examples/member_cost.rs`, three alternating runs on a busy VM, shows no cost although cells no longer start on a cache line: a read of 16 sectors took 3.4 to 3.8 us against 4.0 to 4.2, and a cache entry of 4 took 2.3 to 3.3 us against 2.7 to 3.2.

@@ -56,3 +56,15 @@ Storage alone therefore cannot reach 12 us. That needs several times larger batc
 
 Not built: using the decoded message's buffer as the cells. It would save one copy into memory that was just freed and is still cached,
 and would separate a cell's header from its shard.
+
+## The member alone
+
+`examples/member_cost.rs` times one slot from a request's bytes to its answer's bytes, without sessions and system calls. Medians of three runs on a busy 32-vCPU VM, in us per request:
+
+| sectors per request | 1 | 4 | 16 | 64 |
+|---|--:|--:|--:|--:|
+| cache entry | 1.9 | 2.6 | 7.2 | 29 |
+| cold read, 3 million sectors | 1.1 | 1.5 | 3.6 | 15 |
+| home entry | 1.9 | 2.7 | 6.0 | 27 |
+
+A million cold reads per second in requests of 4 so take 0.3 to 0.4 of each of 13 threads, and 20,000 single cache entries 4% of one. The profile is flat: cache misses, copies, wipes and tags, and about 6% in the allocator. Removing allocations was therefore not tried.

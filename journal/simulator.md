@@ -94,3 +94,20 @@ Wrong guesses in the oracle:
 - That a signer serves as soon as its array has recovered. It refuses until its next retry, for up to 1 s.
 
 Nodes of version 5 run the current code behind the old encoding. So the sweep covers dropped fields and messages, and not the old release's behavior.
+
+## Review of the oracle's exemptions
+
+A model that had not written them judged each exemption that came with the majority seal.
+
+| exemption | verdict |
+|---|---|
+| A final read repeats while a read quorum needs a sealed voter | Kept. It must succeed within the default `read_timeout`, which is the promise |
+| `wait_erased` may time out for 4 s after a dead candidate's delayed `Prefill` | Kept. That is the documented hold, and the call must still succeed |
+| Refusals for one retry interval after a recovery | Tightened: only for the array that exceeded the limit, not for any |
+| A lost sector is skipped, and with it the sum of the balances | Kept. It applies only during the final outage, and the pass after it checks the sum |
+| No check of spares through the highest `start` of any majority level | Tightened: a committed write must have its spare unless the member reports damage |
+| No header is required in a run that may draw version 5 | Tightened: only once such a node exists |
+| Any sector may be corrupt beside version 5 and an undecodable write | Tightened: only the sector of that write |
+| A signer of version 5 may report a recoverable array as lost | Kept. That release has no other state for it |
+
+Two expectations were too strict. A swapped successor may still be repairing a header, and the simulated host must not kill a promised candidate whose domain is full.

@@ -29,7 +29,8 @@ impl Adversary {
                     status.prefill.is_some_and(|prefill| prefill.stage == PrefillStage::Promised);
                 status.is_domain_full
                     && !has_promised
-                    && status.record.segment == cluster.get_record(array).segment
+                    && (status.record.segment == cluster.get_record(array).segment
+                        || !cluster.can_deliver_newest_record(array))
             });
             if is_refused {
                 cluster.kill(node);

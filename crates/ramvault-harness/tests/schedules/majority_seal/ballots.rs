@@ -148,3 +148,25 @@ fn a_swap_survives_the_exit_of_six_members_that_know_its_record() {
     script.set_route(0, 12, standby);
     check_recovery(script, Written(V1));
 }
+
+/// The named member returns with the seventh shard, and no record removes the three dead ones.
+#[test]
+fn a_write_that_an_abandoned_ballot_has_forced_is_decoded_for_the_next_level() {
+    let mut script = start_cache_array();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let version = script.orphan_write(writer, V2, &founders[..10]);
+    founders[..3].iter().for_each(|&member| script.kill(member));
+    let outage = script.isolate(&founders[3..4]);
+    let levels = script.drop_messages(match_kind(MessageKind::Leveled));
+    script.order_recovery(0, &founders[..4]);
+    script.wait_until("the level is forced", |cluster| {
+        founders[10..].iter().all(|&member| cluster.get_status(member).last == version)
+    });
+    script.remove_rule(outage);
+    script.run_for(Duration::from_secs(1));
+    script.remove_rule(levels);
+    let writer = script.attach(0);
+    assert!(!has_majority_sealed(&script));
+    assert_eq!(script.read(writer, SECTOR), Written(V2));
+    script.resume_service(Written(V2));
+}
