@@ -29,6 +29,8 @@ pub(crate) struct LaneMember {
     pub(super) deadline: Option<Timestamp>,
     /// Whether it is in `Lane::ready_ids`.
     pub(super) is_ready: bool,
+    /// A value of `Lane::iteration_count`, and the messages that have arrived in that iteration.
+    pub(super) iteration_messages: (u64, usize),
     has_client: bool,
     has_requested_population: bool,
     reported_state: (Role, Segment),
@@ -43,6 +45,7 @@ impl LaneMember {
             profile,
             deadline: None,
             is_ready: false,
+            iteration_messages: (0, 0),
             has_client: false,
             has_requested_population: false,
         })

@@ -30,6 +30,9 @@ const WAKER_TOKEN: Token = Token(usize::MAX);
 const MAX_EVENTS: usize = 256;
 /// Once the members' timers have taken this long, the lane reads its sockets again.
 const TIMER_BUDGET: Duration = Duration::from_micros(50);
+/// While a lane has several members, each takes this many messages per iteration, and the rest are lost as in a full
+/// queue. The transport limits only bytes, and one read can hold 8,000 requests. It holds fewer than this with shards.
+const MAX_ITERATION_MESSAGES: usize = 256;
 /// How soon a joiner looks at a closed `JoinGate` again.
 const GATE_RETRY_DELAY: Duration = Duration::from_millis(1);
 
@@ -40,12 +43,14 @@ pub(crate) struct Lane {
     pub(crate) transport: Transport,
     /// By `EndpointId::index`.
     members: Vec<Option<(EndpointId, Box<LaneMember>)>>,
+    member_count: usize,
     timers: BTreeSet<(Timestamp, EndpointId)>,
     /// The members that have had an input since they last sent their output.
     ready_ids: Vec<EndpointId>,
     /// They are sent after the wipe of the stack, which may hold fragments of a stopped member's shards.
     notices: Vec<Notice>,
     scheduling: Scheduling,
+    iteration_count: u64,
     wakeup_count: u64,
 }
 
@@ -56,9 +61,11 @@ impl Lane {
             context,
             transport,
             members: Vec::new(),
+            member_count: 0,
             timers: BTreeSet::new(),
             ready_ids: Vec::new(),
             notices: Vec::new(),
+            iteration_count: 0,
             wakeup_count: 0,
         }
     }
@@ -113,6 +120,7 @@ impl Lane {
     // Its frame must be below that of the caller, which wipes it.
     #[inline(never)]
     fn run_iteration(&mut self, now: Timestamp, job: Option<Job>) {
+        self.iteration_count += 1;
         self.handle_input(now);
         if self.transport.poll_timeout().is_some_and(|deadline| deadline <= now) {
             // A new link outlasts the members, and its unused bytes are copies from the stack.
@@ -134,6 +142,9 @@ impl Lane {
     fn handle_input(&mut self, now: Timestamp) {
         let mut has_client_input = false;
         while let Some((id, event)) = self.transport.poll_event(now) {
+            if matches!(event, EndpointEvent::Message { .. }) && !self.admit_message(id) {
+                continue;
+            }
             match event {
                 EndpointEvent::Message { from: Peer::Client(_), .. } => {
                     has_client_input = true;
@@ -148,6 +159,15 @@ impl Lane {
             }
             self.call_member(now, id, |member, endpoint| member.handle_event(now, event, endpoint));
         }
+    }
+
+    /// Returns false if the member has had its share of this iteration.
+    fn admit_message(&mut self, id: EndpointId) -> bool {
+        let Some((_, member)) = &mut self.members[id.index()] else { return false };
+        let (iteration, message_count) = member.iteration_messages;
+        let message_count = if iteration == self.iteration_count { message_count + 1 } else { 1 };
+        member.iteration_messages = (self.iteration_count, message_count);
+        message_count <= MAX_ITERATION_MESSAGES || self.member_count == 1
     }
 
     fn handle_timers(&mut self, now: Timestamp) {
@@ -250,6 +270,7 @@ impl Lane {
         self.ready_ids.retain(|other| *other != id);
         self.transport.remove_endpoint(now, id);
         self.transport.flush(now);
+        self.member_count -= 1;
         self.scheduling.table_bytes -= member.profile.table_bytes;
         self.notices.push(Notice::Stopped(member, cause));
     }
@@ -268,6 +289,7 @@ impl Lane {
                 return Err(error);
             }
         };
+        self.member_count += 1;
         self.scheduling.table_bytes += member.profile.table_bytes;
         self.members.resize_with(self.members.len().max(id.index() + 1), || None);
         self.members[id.index()] = Some((id, member));

@@ -114,3 +114,25 @@ fn a_panic_ends_only_its_member() {
     }
     assert_eq!(lane.run_job(|lane, _| lane.timers.len()), 2);
 }
+
+#[test]
+fn a_member_that_shares_its_lane_takes_a_limited_number_of_messages_per_iteration() {
+    let keys = TestKeys::generate();
+    let (lane, _notices) = start_lane(&keys);
+    // Each job runs in its own iteration.
+    let count_admitted = |member_keys: Vec<NodeKey>| {
+        lane.run_job(move |lane, _| {
+            let count_messages = |key| {
+                let id = lane.find_member(key).unwrap();
+                (0..1000).filter(|_| lane.admit_message(id)).count()
+            };
+            Vec::from_iter(member_keys.into_iter().map(count_messages))
+        })
+    };
+    let (key, _) = add_founder(&lane, &keys);
+    assert_eq!(count_admitted(vec![key]), [1000]);
+    let (other_key, _) = add_founder(&lane, &keys);
+    for _ in 0..2 {
+        assert_eq!(count_admitted(vec![key, other_key, key]), [256, 256, 0]);
+    }
+}
