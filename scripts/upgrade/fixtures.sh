@@ -153,7 +153,7 @@ kill_members() {
 # Usage: kill_host NAME
 kill_host() {
   local enclave_pids
-  mapfile -t enclave_pids < <("$new" status --json | jq --arg name "$1" '.arrays[].members[] | select(.host == $name).pid')
+  mapfile -t enclave_pids < <("$new" status --json | jq --arg name "$1" '.arrays[].members[] | select(.host == $name).pid' | sort -u)
   kill -KILL "${host_pids[$1]}" "${enclave_pids[@]}"
   wait "${host_pids[$1]}" || true
 }

@@ -5,12 +5,14 @@ source "${BASH_SOURCE%/*}/fixtures.sh"
 
 upgrade_enclaves_first() {
   upgrade_enclaves "$new" "$new" 2
+  refuse_conversion 'needs release 0.4.0 or later on host'
   upgrade_hosts "$new"
 }
 
 # The order of docs/upgrade.md.
 upgrade_hosts_first() {
   upgrade_hosts "$new"
+  refuse_conversion 'admits release 0.3.0'
   upgrade_enclaves "$new" "$new" 2
 }
 
@@ -33,6 +35,29 @@ recover_cache_array() {
   cmp before-loss.img after-loss.img
 }
 
+# The kill comes during the first rounds.
+convert_with_interruption() {
+  "$new" convert &
+  local pid=$!
+  wait_until query_status '[.arrays[].members[].address] | unique | length < 36'
+  kill "$pid"
+  wait "$pid" || true
+  "$new" convert --timeout-seconds "$TIMEOUT_SECONDS"
+}
+
+refuse_conversion() {
+  if "$new" convert 2>convert.log; then fail_check "\`convert\` succeeded, expected: $1"; fi
+  grep --quiet "$1" convert.log || fail_check "expected '$1' in: $(<convert.log)"
+}
+
+convert_volume() {
+  run_with_nbd "$old" refuse_conversion 'a signer of release 0.3.0 is connected'
+  run_under_load "$new" convert_with_interruption
+  query_status '[.arrays[].members[].pid] | unique | length == 13' >/dev/null
+  copy_volume "$new" converted.img
+  cmp --ignore-initial=$((LOAD_SECTOR_COUNT * 4096)) initial.img converted.img
+}
+
 # Usage: upgrade_deployment UPGRADE_FUNCTION
 upgrade_deployment() {
   start_hosts "$old"
@@ -51,6 +76,8 @@ upgrade_deployment() {
   run_under_load "$new" rotate_control_key "$new"
   run_under_load "$new" heal_dead_host
   recover_cache_array
+  convert_volume
+  run_under_load "$new" heal_dead_host
   if has_no_enclave; then fail_check "the running enclaves are not found, so their erasure cannot be checked"; fi
   erase_volume "$new"
 }
@@ -146,7 +173,10 @@ check_unreported_damage() {
 # Usage: upgrade_local_cluster HOST_AND_SIGNER OPERATOR
 upgrade_local_cluster() {
   create_directory "$old" local
-  "$1" up --arrays 2 --sectors "$SECTOR_COUNT" --enclave initial-enclave
+  local layout_options=()
+  # The enclave of the previous release has one member.
+  [[ $1 == "$old" ]] || layout_options=(--members-per-enclave 1)
+  "$1" up --arrays 2 --sectors "$SECTOR_COUNT" --enclave initial-enclave "${layout_options[@]}"
   "$1" bench --seconds 0 >/dev/null
   run_under_load "$1" upgrade_enclaves "$2" "$new" 2
   # The other release's signer reads and checks every sector that the first one wrote.

@@ -44,7 +44,8 @@ pub struct VolumeArguments {
     #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().sector_count)]
     sectors: u64,
 
-    /// Most members in one enclave; 1 gives each member its own [default: 1]
+    /// Most members in one enclave; 1 gives each member its own [default: as many as fit, in at most 3 enclaves
+    /// per host]
     #[arg(long, value_name = "N")]
     members_per_enclave: Option<NonZeroUsize>,
 
@@ -161,7 +162,7 @@ impl VolumeArguments {
                 scrub_period: Duration::from_secs(self.scrub_seconds),
                 ..MemberConfig::default()
             },
-            members_per_enclave: self.members_per_enclave.or(VolumeOptions::default().members_per_enclave),
+            members_per_enclave: self.members_per_enclave,
             standby_policy,
             import_source: self.load_import_source()?,
         })

@@ -160,7 +160,7 @@ fn run_on_testbed(arguments: &Arguments) -> Result<ChaosReport> {
     let options = VolumeOptions {
         array_count: arguments.arrays,
         sector_count,
-        members_per_enclave: arguments.members_per_enclave.or(VolumeOptions::default().members_per_enclave),
+        members_per_enclave: arguments.members_per_enclave,
         member_config: MemberConfig { scrub_period, ..VolumeOptions::default().member_config },
         ..VolumeOptions::default()
     };

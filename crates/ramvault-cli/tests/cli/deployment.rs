@@ -7,7 +7,6 @@ mod stored_files;
 use std::net::{Ipv4Addr, TcpListener};
 
 use crate::support::deployment::{TestDeployment, TestHost};
-use crate::support::enclave::read_process_number;
 use crate::support::updates::UpdateLoad;
 use crate::support::{
     Signal, TestCluster, assert_refusal, assert_success, create_command, send_signal, wait_until,
@@ -34,12 +33,6 @@ fn get_host_pids(cluster: &TestCluster, name: &str) -> Vec<u32> {
         .collect()
 }
 
-fn count_children(host: &TestHost) -> usize {
-    let processes = std::fs::read_dir("/proc").unwrap().flatten();
-    let pids = processes.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    pids.filter(|&pid| read_process_number(pid, "status", "PPid:") == Some(host.pid().into())).count()
-}
-
 #[test]
 fn too_few_domains_and_too_little_memory_are_refused() {
     let deployment = TestDeployment::start(&["a", "b", "c", "d", "D"], "");
@@ -49,7 +42,7 @@ fn too_few_domains_and_too_little_memory_are_refused() {
     assert_refusal(deployment.run_create(&SMALL_VOLUME), "need 3 domains, but the eligible hosts span 2");
     let deployment = TestDeployment::start(&SIX_DOMAINS[..5], "memory_mib = 16");
     assert_refusal(deployment.run_create(&SMALL_VOLUME), "does not fit in memory");
-    assert_eq!(deployment.hosts.iter().map(count_children).sum::<usize>(), 0);
+    assert_eq!(deployment.hosts.iter().map(TestHost::count_enclaves).sum::<usize>(), 0);
 }
 
 #[test]
@@ -96,7 +89,7 @@ fn reinstalled_hosts_take_their_slots_and_builds_from_the_others() {
     load.verify_with(|| cluster.attach());
 
     assert_success(cluster.run(&["down", "--yes"]));
-    assert_eq!(hosts.iter().map(count_children).sum::<usize>(), 0);
+    assert_eq!(hosts.iter().map(TestHost::count_enclaves).sum::<usize>(), 0);
     assert_success(cluster.run(&["create", "--arrays", "1"]));
 }
 
@@ -112,7 +105,7 @@ fn a_dead_host_is_replaced_and_starts_nothing_when_it_returns() {
     assert_domain_limit(&cluster.wait_until_healthy(), &hosts);
 
     hosts[0].start();
-    wait_until("the returned host runs no enclave", || count_children(&hosts[0]) == 0);
+    wait_until("the returned host runs no enclave", || hosts[0].count_enclaves() == 0);
     // With three founders down, a commit needs the moved members, whose addresses the signer was never given.
     assert!(!get_host_pids(&cluster, "h1").is_empty());
     hosts[1].kill();
@@ -149,7 +142,7 @@ fn a_host_that_missed_a_move_stops_its_old_members() {
     let output = cluster.run(&["move", "--from", "h0", "--dead"]);
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
     assert_success(output);
-    wait_until("the resumed host runs no enclave", || count_children(&hosts[0]) == 0);
+    wait_until("the resumed host runs no enclave", || hosts[0].count_enclaves() == 0);
     load.verify_with(|| cluster.attach());
 }
 
@@ -169,7 +162,7 @@ fn a_retiring_host_gives_up_one_slot_per_array_at_a_time() {
         );
     }
     assert_domain_limit(&cluster.wait_until_healthy(), &hosts);
-    assert_eq!(count_children(&hosts[2]), 0);
+    assert_eq!(hosts[2].count_enclaves(), 0);
     assert_success(cluster.run(&["check-restart", "h2"]));
 
     // A signer with the first addresses finds the moved members by itself.
@@ -196,8 +189,8 @@ fn a_new_volume_at_the_same_addresses_serves_no_old_credential() {
     // The range is below the ephemeral ports, and starts where this process's pid suggests.
     let is_free = |port: u16| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
     let candidates = (0..200).map(|index| 10_000 + ((std::process::id() + index) % 200) as u16 * 100);
-    let first_port = candidates.into_iter().find(|&first| (first..first + 26).all(is_free)).unwrap();
-    let deployment = TestDeployment::start(&["a"], &format!("ports = [{first_port}, {}]", first_port + 25));
+    let first_port = candidates.into_iter().find(|&first| (first..first + 27).all(is_free)).unwrap();
+    let deployment = TestDeployment::start(&["a"], &format!("ports = [{first_port}, {}]", first_port + 26));
     let path = deployment.directory.path().join("hosts.toml");
     std::fs::write(&path, format!("local = true\n{}", std::fs::read_to_string(&path).unwrap())).unwrap();
     let (cluster, mut hosts) = deployment.create_volume(&["--arrays", "1", "--sectors", "64"]);
@@ -207,7 +200,7 @@ fn a_new_volume_at_the_same_addresses_serves_no_old_credential() {
     assert_eq!(addresses.homes[0][0].as_tcp().unwrap().port(), first_port);
 
     hosts[0].kill();
-    wait_until("the enclaves exit", || (first_port..first_port + 26).all(is_free));
+    wait_until("the enclaves exit", || (first_port..first_port + 27).all(is_free));
     hosts[0].remove_state();
     assert_success(cluster.run(&["down"]));
     hosts[0].start();

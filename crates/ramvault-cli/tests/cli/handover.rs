@@ -2,7 +2,7 @@
 
 mod memory_limits;
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::Path;
 use std::process::{Child, Stdio};
 
@@ -17,10 +17,18 @@ const SECTOR_COUNT: u32 = 1000;
 
 /// A home's copy takes `copy_seconds`, or at 0 has no fixed rate.
 fn start_deployment(copy_seconds: u32) -> (TestCluster, Vec<TestHost>) {
+    start_deployment_with(copy_seconds, None)
+}
+
+fn start_deployment_with(
+    copy_seconds: u32,
+    members_per_enclave: Option<NonZeroUsize>,
+) -> (TestCluster, Vec<TestHost>) {
     let TestDeployment { directory, hosts } = TestDeployment::start(&SEVEN_DOMAINS, "");
     let max_refill_rate = SECTOR_COUNT.checked_div(copy_seconds).and_then(NonZeroU32::new);
     let options = VolumeOptions {
         array_count: 1,
+        members_per_enclave,
         sector_count: SECTOR_COUNT.into(),
         member_config: MemberConfig { max_refill_rate, ..MemberConfig::default() },
         ..VolumeOptions::default()
@@ -29,13 +37,6 @@ fn start_deployment(copy_seconds: u32) -> (TestCluster, Vec<TestHost>) {
     let build = Build::sign(Path::new(ENCLAVE), 1, &cluster_directory.load_release_key().unwrap()).unwrap();
     Cluster::create(&cluster_directory, &options, &build, &|_, _, _| ()).unwrap();
     (TestCluster::adopt(directory), hosts)
-}
-
-fn sign_second_release(cluster: &TestCluster) -> String {
-    let path = cluster.directory().join("second").to_str().unwrap().to_owned();
-    std::fs::write(&path, [std::fs::read(ENCLAVE).unwrap(), b"second".into()].concat()).unwrap();
-    assert_success(cluster.run(&["sign", &path, "--release", "2"]));
-    path
 }
 
 fn count_events(status: &ClusterStatus, name: &str) -> u64 {
@@ -62,7 +63,7 @@ fn wait_for_partial_copy(cluster: &TestCluster, slot: usize) -> (SlotStatus, u32
 fn start_slow_upgrade() -> (TestCluster, Vec<TestHost>, UpdateLoad, (SlotStatus, u32)) {
     let (cluster, hosts) = start_deployment(8);
     let load = UpdateLoad::start(cluster.attach());
-    let command = cluster.command("upgrade").arg(sign_second_release(&cluster)).spawn().unwrap();
+    let command = cluster.command("upgrade").arg(cluster.sign_second_release()).spawn().unwrap();
     let copy = wait_for_partial_copy(&cluster, 0);
     stop_command(command);
     (cluster, hosts, load, copy)
@@ -86,7 +87,7 @@ fn wait_for_swap(cluster: &TestCluster) -> u32 {
 fn an_upgrade_under_load_decodes_no_range_and_keeps_every_address() {
     let (cluster, _hosts) = start_deployment(0);
     let (load, addresses) = (UpdateLoad::start(cluster.attach()), cluster.cluster().get_addresses());
-    let output = cluster.run(&["upgrade", &sign_second_release(&cluster)]);
+    let output = cluster.run(&["upgrade", &cluster.sign_second_release()]);
     assert!(!String::from_utf8_lossy(&output.stderr).contains("stopped before"));
     assert_success(output);
     let status = cluster.wait_for_status(ClusterStatus::is_healthy);
@@ -150,9 +151,9 @@ fn a_successor_whose_incumbent_dies_takes_the_slot_and_its_port() {
 
 #[test]
 fn the_cache_array_recovers_from_four_crashes_beside_a_successor() {
-    let (cluster, _hosts) = start_deployment(8);
+    let (cluster, _hosts) = start_deployment_with(8, Some(NonZeroUsize::MIN));
     assert_success(cluster.write_sector(1, b"kept"));
-    let command = cluster.command("upgrade").arg(sign_second_release(&cluster)).spawn().unwrap();
+    let command = cluster.command("upgrade").arg(cluster.sign_second_release()).spawn().unwrap();
     cluster.wait_for_status(|status| {
         status.arrays[1].members[0].get_successor().is_some_and(|successor| successor.refill_progress > 0.0)
     });
@@ -172,7 +173,7 @@ fn a_host_without_memory_for_a_second_table_stops_its_members_first_and_says_so(
     std::fs::write(&path, text).unwrap();
     hosts[0].kill_daemon();
     hosts[0].start();
-    let output = cluster.run(&["upgrade", &sign_second_release(&cluster)]);
+    let output = cluster.run(&["upgrade", &cluster.sign_second_release()]);
     let message = String::from_utf8_lossy(&output.stderr).into_owned();
     assert_success(output);
     assert!(message.contains("on host h0: a second table needs"), "{message}");

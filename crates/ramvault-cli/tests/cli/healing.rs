@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::privileges::{create_fleet, run_in_namespaces};
 use crate::support::updates::UpdateLoad;
-use crate::support::{ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
+use crate::support::{LITERAL, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 use ramvault_harness::fleet::run_program;
 use ramvault_host::{ArrayStatus, Cluster, ClusterStatus};
 
@@ -48,13 +48,6 @@ fn count_occupied_standbys(status: &ClusterStatus) -> usize {
 
 fn list_pids(status: &ClusterStatus) -> Vec<Option<u32>> {
     status.iter_members().map(|member| member.pid).collect()
-}
-
-fn sign_second_release(cluster: &TestCluster) -> String {
-    let path = cluster.directory().join("second").to_str().unwrap().to_owned();
-    std::fs::write(&path, [std::fs::read(ENCLAVE).unwrap(), b"second".into()].concat()).unwrap();
-    assert_success(cluster.run(&["sign", &path, "--release", "2"]));
-    path
 }
 
 fn get_status_text(cluster: &TestCluster) -> String {
@@ -136,7 +129,13 @@ fn a_healed_member_outlasts_its_daemon_its_crash_and_its_machines_reboot() {
 
 #[test]
 fn a_host_that_resumes_with_replaced_members_takes_its_slots_back() {
-    let (cluster, hosts) = start_deployment(7);
+    resume_host_with_replaced_members(&[]);
+    resume_host_with_replaced_members(&[LITERAL]);
+}
+
+fn resume_host_with_replaced_members(layout_arguments: &[&str]) {
+    let deployment = TestDeployment::start(&DOMAINS[..7], "");
+    let (cluster, hosts) = deployment.create_volume(&[&VOLUME[..], layout_arguments].concat());
     let load = UpdateLoad::start(cluster.attach());
     let status = cluster.wait_for_reports();
     let members = status.iter_members().filter(|member| member.host == "h0");
@@ -145,7 +144,11 @@ fn a_host_that_resumes_with_replaced_members_takes_its_slots_back() {
     wait_until_healed(&cluster, &["h0"]);
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
     wait_until_returned(&cluster);
-    assert!(list_pids(&cluster.wait_for_reports()).iter().flatten().all(|pid| !pids.contains(pid)));
+    for member in cluster.wait_for_reports().iter_members().filter(|member| member.host == "h0") {
+        assert!(member.report.join_segments[usize::from(member.slot)] > Some(0));
+        // A shared enclave outlives its members.
+        assert!(layout_arguments.is_empty() || !pids.contains(&member.pid.unwrap()));
+    }
     load.verify_with(|| cluster.attach());
 }
 
@@ -172,7 +175,7 @@ fn commands_work_while_slots_run_on_standbys() {
     let load = UpdateLoad::start(cluster.attach());
     hosts[0].kill();
     let status = wait_until_healed(&cluster, &["h0"]);
-    assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster), "--margin", "2"]));
+    assert_success(cluster.run(&["upgrade", &cluster.sign_second_release(), "--margin", "2"]));
     assert!(cluster.wait_for_reports().iter_members().all(|member| member.release == 2));
 
     let host = find_standby_host(&status, &mut hosts);
@@ -226,7 +229,7 @@ fn slots_without_a_standby_are_named_and_a_spare_machine_covers_them() {
     let path = deployment.directory.path().join("hosts.toml");
     let text = std::fs::read_to_string(&path).unwrap();
     std::fs::write(&path, text.rsplit_once("[[host]]").unwrap().0).unwrap();
-    let output = deployment.run_create(&[&VOLUME[..], &["--cache-lines=1"]].concat());
+    let output = deployment.run_create(&[&VOLUME[..], &["--cache-lines=1", LITERAL]].concat());
     let warning = "no standby for 26 of 26 slots";
     assert!(String::from_utf8_lossy(&output.stderr).contains(warning), "{output:?}");
     let (cluster, mut hosts) = (TestCluster::adopt(deployment.directory), deployment.hosts);
@@ -267,7 +270,7 @@ fn the_successors_of_two_dead_incumbents_do_not_wait_for_each_other() {
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
     assert_success(cluster.write_sector(7, b"marker"));
     [0, 1].map(|slot| cluster.get_pid(0, slot)).into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
-    for (source, target) in [("h0", "h2"), ("h1", "h3")] {
+    for (source, target) in [("h0", "h2,h4"), ("h1", "h3,h5")] {
         // It may time out, after it has changed the layout.
         cluster.run(&["move", "--from", source, "--to", target, "--margin", "2", "--timeout-seconds", "1"]);
     }
@@ -283,7 +286,7 @@ fn standbys_give_their_ports_to_a_move() {
         let path = fleet.operator_directory.join("hosts.toml");
         std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("27500", "27404")).unwrap();
         fleet.start_daemons().unwrap();
-        run_program(fleet.create_command("create").args(VOLUME)).unwrap();
+        run_program(fleet.create_command("create").args(VOLUME).arg(LITERAL)).unwrap();
         let cluster = Cluster::open(&fleet.operator_directory).unwrap();
         let wait_for_hosts = || {
             let mut status = None;
@@ -313,7 +316,7 @@ fn standbys_give_their_ports_to_a_move() {
 fn a_member_whose_standby_was_removed_votes_until_a_successor_has_filled() {
     let (cluster, mut hosts) = start_deployment(8);
     // The layout then names a successor as the method of each slot.
-    assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster), "--margin", "2"]));
+    assert_success(cluster.run(&["upgrade", &cluster.sign_second_release(), "--margin", "2"]));
     hosts[0].kill();
     let status = wait_until_healed(&cluster, &["h0"]);
     let name = &status.arrays[0].members[0].host;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::support::updates::UpdateLoad;
 use crate::support::{
-    HOSTILE_RATES, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command,
+    HOSTILE_RATES, LITERAL, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command,
     get_ramvault_path, send_signal, wait_until,
 };
 use ramvault::{
@@ -231,7 +231,7 @@ fn a_stopped_migration_cannot_activate_its_target_after_another_one_has_finished
 
 #[test]
 fn the_sectors_of_a_lost_home_are_listed_and_given_up_only_on_request() {
-    let source = TestCluster::start(2, CAPACITY);
+    let source = TestCluster::start_with(&["--arrays=2", &format!("--sectors={CAPACITY}"), LITERAL]);
     let target = source.start_target(1, CAPACITY);
     let attach_with_routing =
         |write_routing| source.attach_with_options(Options { write_routing, ..Options::default() }).unwrap();
@@ -495,7 +495,7 @@ fn down_does_not_erase_the_source_of_an_unfinished_online_migration() {
 
 #[test]
 fn a_failed_migration_keeps_its_discard_list_and_extends_it_in_a_new_file() {
-    let source = TestCluster::start(3, CAPACITY);
+    let source = TestCluster::start_with(&["--arrays=3", &format!("--sectors={CAPACITY}"), LITERAL]);
     let target = source.start_target(1, CAPACITY);
     block_on(source.attach().close()).unwrap();
     let run_migration = |list_path: Option<&Path>| {

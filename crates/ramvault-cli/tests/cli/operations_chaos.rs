@@ -47,9 +47,26 @@ fn a_machine_that_boots_with_a_full_disk_starts_its_members() {
 
 #[test]
 fn operations_under_faults_lose_nothing_and_converge() {
+    run_operations_under_faults(&["--arrays=2"]);
+}
+
+#[test]
+fn operations_under_faults_lose_nothing_and_converge_with_one_member_per_enclave() {
+    run_operations_under_faults(&["--arrays=1", crate::support::LITERAL]);
+}
+
+fn run_operations_under_faults(layout_arguments: &[&str]) {
     run_in_namespaces(|| {
         let mut command = create_chaos_command();
-        command.args(["--arrays", "1", "--sectors", "1024", "--rate", "200", "--seconds", "60", "--json"]);
+        command.args(layout_arguments).args([
+            "--sectors",
+            "1024",
+            "--rate",
+            "200",
+            "--seconds",
+            "60",
+            "--json",
+        ]);
         let output = command.args(["--dir", "/run/chaos"]).output().unwrap();
         print!("{}", std::fs::read_to_string("/run/chaos/steps.log").unwrap_or_default());
         eprint!("{}", String::from_utf8_lossy(&output.stderr));

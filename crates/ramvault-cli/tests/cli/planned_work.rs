@@ -41,7 +41,9 @@ fn list_pids(status: &ClusterStatus) -> Vec<Option<u32>> {
 }
 
 fn count_host_processes(cluster: &TestCluster, name: &str) -> usize {
-    cluster.get_status().iter_members().filter(|member| member.host == name && member.pid.is_some()).count()
+    let status = cluster.get_status();
+    let members = status.iter_members().filter(|member| member.host == name);
+    std::collections::BTreeSet::from_iter(members.filter_map(|member| member.pid)).len()
 }
 
 #[test]
@@ -154,9 +156,10 @@ fn move_crash_looping_host() {
     assert_success(cluster.write_sector(7, b"marker"));
     hosts[0].kill();
     let (layout, mut listeners) = (cluster.cluster().get_layout(), Vec::new());
-    for (_, member) in layout.iter_members().filter(|(_, member)| member.host == "h0") {
+    let members = layout.iter_members().filter(|(_, member)| member.host == "h0");
+    for address in std::collections::BTreeSet::from_iter(members.map(|(_, member)| member.address)) {
         wait_until("the port is free", || {
-            TcpListener::bind(member.address).map(|listener| listeners.push(listener)).is_ok()
+            TcpListener::bind(address).map(|listener| listeners.push(listener)).is_ok()
         });
     }
     hosts[0].start();
@@ -506,8 +509,16 @@ fn a_daemon_is_not_restarted_with_an_address_on_which_it_cannot_listen() {
 
 #[test]
 fn a_successor_counts_as_down_until_it_has_the_port_of_its_slot() {
-    let (cluster, _hosts) =
-        start_with_spare_host(&["a", "b", "c", "d", "e", "f"], std::num::NonZeroU32::new(2048));
+    // The successor of a shared enclave has the spare address meanwhile.
+    let deployment = TestDeployment::start(&["a", "b", "c", "d", "e", "f"], "");
+    let (max_refill_rate, members_per_enclave) =
+        (std::num::NonZeroU32::new(2048), std::num::NonZeroUsize::new(1));
+    voter_locations::create_volume_with_spare_host(
+        deployment.directory.path(),
+        max_refill_rate,
+        members_per_enclave,
+    );
+    let (cluster, _hosts) = (TestCluster::adopt(deployment.directory), deployment.hosts);
     let (binary, incumbent) = (
         sign_second_release(&cluster, Path::new(ENCLAVE)),
         cluster.wait_until_healthy().arrays[0].members[0].clone(),
@@ -594,7 +605,7 @@ fn a_voter_that_a_probe_has_missed_waits_for_its_successor() {
     run_in_namespaces(|| {
         let fleet = create_fleet(&["a", "b", "c", "d", "e", "f"]);
         fleet.start_daemons().unwrap();
-        create_volume_with_spare_host(&fleet.operator_directory, SLOW_REFILL_RATE);
+        create_volume_with_spare_host(&fleet.operator_directory, SLOW_REFILL_RATE, None);
         let cluster = Cluster::open(&fleet.operator_directory).unwrap();
         let get_member = || cluster.get_status().arrays[0].members[0].clone();
         let (pid, port) = (

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::updates::UpdateLoad;
-use crate::support::{TestCluster, assert_refusal, assert_success};
+use crate::support::{LITERAL, TestCluster, assert_refusal, assert_success};
 
 const DOMAINS: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
 
@@ -52,11 +52,12 @@ fn rebalance_under_load(layout_arguments: &[&str], expected_totals: &str, expect
 
 #[test]
 fn a_rebalance_gives_added_hosts_their_share_of_members() {
-    rebalance_under_load(
-        &["--members-per-enclave=1"],
-        "10 slots in 10 enclaves",
-        [5, 5, 6, 6, 6, 6, 6, 6, 6],
-    );
+    rebalance_under_load(&[LITERAL], "10 slots in 10 enclaves", [5, 5, 6, 6, 6, 6, 6, 6, 6]);
+}
+
+#[test]
+fn a_rebalance_moves_whole_enclaves_to_added_hosts() {
+    rebalance_under_load(&[], "8 slots in 2 enclaves", [4, 4, 4, 4, 4, 8, 8, 8, 8]);
 }
 
 #[test]

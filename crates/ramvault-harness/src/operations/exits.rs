@@ -30,8 +30,9 @@ struct LogEvent {
     host: String,
     timestamp: String,
     message: String,
-    array: usize,
-    slot: u8,
+    /// Absent, like `slot`, in an event of a whole shared enclave.
+    array: Option<usize>,
+    slot: Option<u8>,
     pid: u32,
     release: u32,
     status: String,
@@ -40,11 +41,38 @@ struct LogEvent {
 
 const START_MESSAGE: &str = "enclave started";
 const EXIT_MESSAGE: &str = "enclave exited";
-const KILL_MESSAGE: &str = "killing a replaced member";
+const KILL_MESSAGE: &str = "ending a replaced member";
+const ASSIGNMENT_PATTERN: &str = ": assigned ";
 const VOTER_PATTERN: &str = "role=Voter segment=";
 const REFILL_PATTERN: &str = "role=Refilling segment=";
 
 impl LogEvent {
+    fn find_line_field(&self, name: &str) -> Option<&str> {
+        self.line.split(' ').find_map(|field| field.strip_prefix(name)?.strip_prefix('='))
+    }
+
+    /// Takes the member of a shared enclave's line from the line itself. Its assignment counts as its start.
+    fn identify_member(mut self, array_ids: &[String]) -> Self {
+        if self.array.is_none()
+            && let Some(array_id) = self.find_line_field("array_id")
+        {
+            self.array = array_ids.iter().position(|other| other == array_id);
+            self.slot = self.find_line_field("slot").and_then(|slot| slot.parse().ok());
+            if self.line.contains(ASSIGNMENT_PATTERN) {
+                self.release =
+                    self.find_line_field("release").and_then(|release| release.parse().ok()).unwrap_or(0);
+                self.message = START_MESSAGE.to_owned();
+            }
+        }
+        self
+    }
+
+    /// The exit of a shared enclave concerns every slot, because the checks match it by its `pid`.
+    fn concerns_slot(&self, id: SlotId) -> bool {
+        (self.array, self.slot) == (Some(id.array), Some(id.slot))
+            || (self.array.is_none() && [EXIT_MESSAGE, KILL_MESSAGE].contains(&&*self.message))
+    }
+
     /// Returns the segment in which a record listed an enclave without shards.
     fn get_refill_segment(&self) -> Option<u64> {
         self.line.split_once(REFILL_PATTERN)?.1.split(' ').next()?.parse().ok()
@@ -89,7 +117,9 @@ impl<'a> ExitChecker<'a> {
     }
 
     fn read_new_events(&mut self) -> Result<Vec<LogEvent>> {
-        let mut events = Vec::new();
+        let (mut events, layout) = (Vec::new(), self.testbed.cluster().get_layout());
+        let array_ids =
+            Vec::from_iter(layout.arrays.iter().map(|array| array.genesis.compute_id().to_string()));
         for (machine, offset) in self.testbed.fleet.machines.iter().zip(&mut self.log_offsets) {
             let path = ClusterDirectory::new(&machine.directory).get_log_path(&machine.name);
             let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -99,7 +129,12 @@ impl<'a> ExitChecker<'a> {
             let lines = bytes[start..*offset].split(|&byte| byte == b'\n');
             // Other events use these fields with other types.
             let parsed = lines.filter_map(|line| serde_json::from_slice::<LogEvent>(line).ok());
-            events.extend(parsed.map(|event| LogEvent { host: machine.name.clone(), ..event }));
+            events.extend(
+                parsed.map(|event| LogEvent {
+                    host: machine.name.clone(),
+                    ..event.identify_member(&array_ids)
+                }),
+            );
         }
         events.sort_by(|left, right| left.timestamp.cmp(&right.timestamp));
         Ok(events)
@@ -118,7 +153,7 @@ fn find_unexpected_exit(
     events: &[LogEvent],
     causes: &ExitCauses,
 ) -> Option<String> {
-    let events = events.iter().filter(|event| (event.array, event.slot) == (old.array, old.slot));
+    let events = events.iter().filter(|event| event.concerns_slot(old.get_id()));
     let evidence = find_unexpected_refill((old, new), layout_host, events.clone(), causes);
     if let Some(evidence) = evidence.or_else(|| find_crash(old, events.clone())) {
         return Some(evidence);

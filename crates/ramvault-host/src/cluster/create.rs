@@ -70,7 +70,7 @@ impl Default for VolumeOptions {
             cache_polling_us: None,
             cache_cpu_count: 0,
             member_config: MemberConfig::default(),
-            members_per_enclave: Some(NonZeroUsize::MIN),
+            members_per_enclave: None,
             standby_policy: StandbyPolicy::default(),
             import_source: None,
         }

@@ -140,7 +140,10 @@ fn two_volumes_with_one_port_range_share_no_port() {
         let layout = cluster.cluster().get_layout();
         assert!(layout.iter_standbys().count() > 0);
         let members = layout.iter_members().map(|(_, member)| member.address);
-        for address in members.chain(layout.iter_standbys().map(|(_, standby)| standby.address)) {
+        let standbys = layout.iter_standbys().map(|(_, standby)| standby.address);
+        for address in
+            BTreeSet::from_iter(members.chain(standbys).chain(layout.spare_addresses.values().copied()))
+        {
             assert!(addresses.insert(address), "both volumes have {address}");
         }
     }

@@ -1,14 +1,14 @@
 //! A host keeps its daemon, members, standbys and successors within its memory.
 
 use std::fs::{self, File};
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::process::Command;
 
 use ramvault_harness::fleet::run_program;
 use ramvault_host::{ArrayRole, ArrayStatus, Build, Cluster, ClusterDirectory, StandbyPolicy, VolumeOptions};
 use ramvault_protocol::MemberConfig;
 
-use super::{SECTOR_COUNT, SEVEN_DOMAINS, sign_second_release, stop_command};
+use super::{SECTOR_COUNT, SEVEN_DOMAINS, stop_command};
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::enclave::read_process_number;
 use crate::support::privileges::run_in_namespaces;
@@ -107,7 +107,7 @@ fn successors_get_neither_the_spares_nor_the_unwritten_tables_of_members() {
         set_available_memory(261);
         let arguments = [&VOLUME[..], &["--standbys", "0"]].concat();
         let (cluster, _hosts) = TestDeployment::start(&SEVEN_DOMAINS[..5], "").create_volume(&arguments);
-        assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster), "--margin", "2"]));
+        assert_success(cluster.run(&["upgrade", &cluster.sign_second_release(), "--margin", "2"]));
         let status = cluster.wait_for_status(|status| status.is_healthy());
         for host in &status.hosts {
             let members =
@@ -127,7 +127,7 @@ fn a_successor_starts_only_with_memory_for_its_spares() {
         set_available_memory(223);
         let arguments = [&VOLUME[..], &["--standbys", "0"]].concat();
         let (cluster, _hosts) = TestDeployment::start(&SEVEN_DOMAINS, "").create_volume(&arguments);
-        assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster)]));
+        assert_success(cluster.run(&["upgrade", &cluster.sign_second_release()]));
         let status = cluster.wait_for_status(|status| status.is_healthy());
         for host in &status.hosts {
             let members =
@@ -147,6 +147,7 @@ fn a_successor_returns_the_memory_of_a_standby_before_that_starts() {
     let TestDeployment { directory, mut hosts } = TestDeployment::start_with(&domains, configure_host);
     let options = VolumeOptions {
         array_count: 1,
+        members_per_enclave: Some(NonZeroUsize::MIN),
         sector_count: SECTOR_COUNT.into(),
         cache_line_count: 1,
         // No copy of the home finishes during the test.
@@ -159,7 +160,7 @@ fn a_successor_returns_the_memory_of_a_standby_before_that_starts() {
     Cluster::create(&cluster_directory, &options, &build, &|_, _, _| ()).unwrap();
     let cluster = TestCluster::adopt(directory);
     let command =
-        cluster.command("upgrade").args([&sign_second_release(&cluster), "--margin", "2"]).spawn().unwrap();
+        cluster.command("upgrade").args([&cluster.sign_second_release(), "--margin", "2"]).spawn().unwrap();
     let get_successor_pid = || cluster.get_status().arrays[0].members[0].get_successor()?.pid;
     let mut successor_pid = None;
     wait_until("a successor starts", || {

@@ -24,11 +24,19 @@ fn parse_summary(output: &Output) -> Value {
 
 #[test]
 fn seeded_faults_cause_no_violation() {
+    run_seeded_faults("", 26);
+}
+
+#[test]
+fn seeded_faults_cause_no_violation_with_one_member_per_enclave() {
+    run_seeded_faults(" --members-per-enclave 1", 39);
+}
+
+fn run_seeded_faults(layout_option: &str, enclave_count: u64) {
     let (_guard, directory) = (lock_cluster(), tempfile::tempdir().unwrap());
-    let summary = parse_summary(&run_command(
-        directory.path(),
-        "--seed 1 --seconds 20 --rate 500 --sectors 4096 --json",
-    ));
+    let arguments = format!("--seed 1 --seconds 20 --rate 500 --sectors 4096 --json{layout_option}");
+    let summary = parse_summary(&run_command(directory.path(), &arguments));
+    assert_eq!(summary["enclave_count"], enclave_count);
     let faults = summary["faults"].as_array().unwrap();
     assert!(!faults.is_empty());
     assert!(summary["verified_sector_count"].as_u64().unwrap() > 0);
@@ -40,7 +48,7 @@ fn seeded_faults_cause_no_violation() {
 fn losses_that_leave_a_majority_cause_no_violation() {
     let (_guard, directory) = (lock_cluster(), tempfile::tempdir().unwrap());
     for kind in ["cache-loss", "home-loss", "hidden-members"] {
-        let arguments = format!("--faults {kind} --seconds 6 --rate 300 --arrays 1 --sectors 1024 --json");
+        let arguments = format!("--faults {kind} --seconds 6 --rate 300 --arrays 2 --sectors 1024 --json");
         let summary = parse_summary(&run_command(directory.path(), &arguments));
         assert_eq!(summary["faults"][0]["kind"], kind);
     }

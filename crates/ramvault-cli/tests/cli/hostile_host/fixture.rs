@@ -182,12 +182,13 @@ impl Fixture {
     /// the others are copied.
     pub fn dump_members(&self, array: usize) -> Vec<Vec<Vec<u8>>> {
         let slots = self.list_slots(array);
+        let memories = Vec::from_iter(slots.iter().map(|&slot| self.open_memory(array, slot).unwrap()));
         let _paused_processes = self.pause_members(array, &slots).unwrap();
         // A member can still remove a mapping until the signal is delivered.
-        let dump_member = |slot| {
-            retry_until_ok(TIMEOUT, || Ok(self.open_memory(array, slot)?.dump_writable_memory()?)).unwrap()
+        let dump_member = |memory: &ramvault_harness::memory::EnclaveMemory| {
+            retry_until_ok(TIMEOUT, || Ok(memory.dump_writable_memory()?)).unwrap()
         };
-        slots.into_iter().map(dump_member).collect()
+        memories.iter().map(dump_member).collect()
     }
 
     /// Returns the largest resident size among the members of `array`.

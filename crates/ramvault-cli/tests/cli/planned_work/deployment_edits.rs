@@ -39,7 +39,7 @@ fn a_domain_gets_no_fourth_slot_beside_a_moved_voter_on_an_unlisted_host() {
     unlist_host(&cluster, "h0");
     hosts[3].kill();
     // h0, h1 and h2 have the 3 voters of domain a.
-    let arguments = ["move", "--from", "h3", "--to", "h1", "--dead", "--timeout-seconds", "1"];
+    let arguments = ["move", "--from", "h3", "--to", "h1,h2", "--dead", "--timeout-seconds", "1"];
     assert_refusal(cluster.run(&arguments), "still votes on the host that it was moved from");
 }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use ramvault_host::ArrayState;
 
 use super::dropped_standbys::{DOMAINS, assign_standbys, start_with_refused_standby};
-use super::voter_locations::start_with_spare_host;
-use crate::support::deployment::TestHost;
+use super::voter_locations::{create_volume_with_spare_host, start_with_spare_host};
+use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::{Signal, TestCluster, assert_success, send_signal, wait_until};
 
 /// An enclave that may join does so within about 2 s.
@@ -60,8 +60,11 @@ fn a_retired_host_that_reaches_no_daemon_does_not_refill_its_former_slot_in_a_fu
 fn a_retired_host_that_reaches_no_daemon_does_not_replace_a_member_that_dies_later() {
     let (cluster, mut hosts) = start_with_retired_host();
     move_slots(&cluster, "h6", "h4");
+    let group_count = cluster.cluster().get_layout().list_groups().len();
     boot_without_peers(&mut hosts, 3);
-    wait_until("h3 runs its successors", || hosts[3].directory().find_enclaves("h3").unwrap().len() == 2);
+    wait_until("h3 runs its successors", || {
+        hosts[3].directory().find_enclaves("h3").unwrap().len() == group_count
+    });
     std::thread::sleep(OBSERVATION_TIME);
     hosts[13].kill();
     assert_no_voter(&cluster, &hosts[3]);
@@ -117,7 +120,10 @@ fn a_rebooted_host_gets_no_fourth_voter_on_its_dropped_standby() {
 
 #[test]
 fn a_standby_in_a_full_domain_does_not_block_the_next_standby() {
-    let (cluster, mut hosts) = start_with_spare_host(&DOMAINS, None);
+    // The home has only refused standbys, so the warning lasts.
+    let deployment = TestDeployment::start(&DOMAINS, "");
+    create_volume_with_spare_host(deployment.directory.path(), None, std::num::NonZeroUsize::new(1));
+    let (cluster, mut hosts) = (TestCluster::adopt(deployment.directory), deployment.hosts);
     assign_standbys(&cluster, &["h13", "h12"]);
     let path = hosts[13].directory().get_deployment_path();
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"e\"", "\"a\"")).unwrap();

@@ -3,12 +3,12 @@
 use std::cell::Cell;
 use std::fs;
 use std::net::TcpListener;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::Path;
 use std::time::Duration;
 
 use ramvault_harness::fleet::run_ip;
-use ramvault_host::{Build, Cluster, ClusterDirectory, MoveOptions, SlotId, StandbyPolicy, VolumeOptions};
+use ramvault_host::{Build, Cluster, ClusterDirectory, MoveOptions, StandbyPolicy, VolumeOptions};
 use ramvault_protocol::MemberConfig;
 
 use crate::support::deployment::{TestDeployment, TestHost};
@@ -28,16 +28,21 @@ pub fn start_with_spare_host(
     max_refill_rate: Option<NonZeroU32>,
 ) -> (TestCluster, Vec<TestHost>) {
     let deployment = TestDeployment::start(domains, "");
-    create_volume_with_spare_host(deployment.directory.path(), max_refill_rate);
+    create_volume_with_spare_host(deployment.directory.path(), max_refill_rate, None);
     (TestCluster::adopt(deployment.directory), deployment.hosts)
 }
 
-pub fn create_volume_with_spare_host(directory: &Path, max_refill_rate: Option<NonZeroU32>) {
+pub fn create_volume_with_spare_host(
+    directory: &Path,
+    max_refill_rate: Option<NonZeroU32>,
+    members_per_enclave: Option<NonZeroUsize>,
+) {
     let path = directory.join("hosts.toml");
     let text = fs::read_to_string(&path).unwrap();
     fs::write(&path, text.rsplit_once("[[host]]").unwrap().0).unwrap();
     let options = VolumeOptions {
         array_count: 1,
+        members_per_enclave,
         member_config: MemberConfig { max_refill_rate, ..MemberConfig::default() },
         standby_policy: StandbyPolicy { count: 0, grace_seconds: 3600 },
         ..VolumeOptions::default()
@@ -263,10 +268,9 @@ fn a_move_keeps_its_margin_if_a_later_slot_fails_first() {
 
 fn bind_slot_ports(cluster: &TestCluster, host_name: &str) -> Vec<TcpListener> {
     let layout = cluster.cluster().get_layout();
-    let bind_port = |id: SlotId| {
-        TcpListener::bind(layout.arrays[id.array].members[usize::from(id.slot)].address).unwrap()
-    };
-    layout.get_host_slots(host_name).into_iter().map(bind_port).collect()
+    let members = layout.iter_members().filter(|(_, member)| member.host == host_name);
+    let addresses = std::collections::BTreeSet::from_iter(members.map(|(_, member)| member.address));
+    addresses.into_iter().map(|address| TcpListener::bind(address).unwrap()).collect()
 }
 
 #[test]
@@ -316,7 +320,7 @@ fn a_moved_voter_behind_a_firewall_counts_as_down() {
     run_in_namespaces(|| {
         let fleet = create_fleet(&["a", "b", "c", "d", "e", "f"]);
         fleet.start_daemons().unwrap();
-        create_volume_with_spare_host(&fleet.operator_directory, SLOW_REFILL_RATE);
+        create_volume_with_spare_host(&fleet.operator_directory, SLOW_REFILL_RATE, None);
         let cluster = Cluster::open(&fleet.operator_directory).unwrap();
         let get_member = || cluster.get_status().arrays[0].members[0].clone();
         let arguments = ["--from", "h0", "--to", "h5", "--margin", "2", "--timeout-seconds", "1"];
@@ -341,7 +345,7 @@ fn a_move_includes_a_healed_slot_whose_own_host_is_behind_a_firewall() {
     run_in_namespaces(|| {
         let fleet = create_fleet(&["a", "b", "c", "d", "e", "f", "g"]);
         fleet.start_daemons().unwrap();
-        create_volume_with_spare_host(&fleet.operator_directory, None);
+        create_volume_with_spare_host(&fleet.operator_directory, None, None);
         let cluster = Cluster::open(&fleet.operator_directory).unwrap();
         let run_command =
             |name, arguments: &[&str]| fleet.create_command(name).args(arguments).output().unwrap();

@@ -2,12 +2,12 @@
 
 use super::fixture::is_running;
 use super::silent_members::start_deployment_without;
-use crate::support::{assert_refusal, create_command};
+use crate::support::{LITERAL, assert_refusal, create_command};
 
 #[test]
 fn enclaves_below_protocol_version_5_are_refused_and_keep_serving() {
     // Only this flag in their status tells them apart.
-    let (cluster, mut hosts) = start_deployment_without(b"has_tag_check", 5, &["--sectors=1000"]);
+    let (cluster, mut hosts) = start_deployment_without(b"has_tag_check", 5, &["--sectors=1000", LITERAL]);
     cluster.write_marker();
     let pids = cluster.list_member_pids();
     for arguments in [

@@ -1,10 +1,10 @@
 //! The repair budget that a host's joiners share.
 
-use crate::support::{Signal, TestCluster, send_signal, wait_until};
+use crate::support::{LITERAL, Signal, TestCluster, send_signal, wait_until};
 
 #[test]
 fn arrays_that_cannot_refill_do_not_keep_the_budget_from_another() {
-    let cluster = TestCluster::start(3, 300);
+    let cluster = TestCluster::start_with(&["--arrays=3", "--sectors=300", LITERAL]);
     cluster.write_marker();
     let status = cluster.wait_for_status(|status| status.is_healthy());
     // Arrays 0 and 1 are first in the order, and have only 9 responsive voters.

@@ -108,6 +108,7 @@ fn the_successor_of_a_replaced_member_copies_from_the_standby() {
         let (fleet, cluster) = create_volume();
         let status = wait_for_healthy_array(&cluster, true);
         let members = Vec::from_iter(status.iter_members().filter(|member| member.host == "h6"));
+        assert!(members.iter().all(|member| member.pid == members[0].pid));
         let signal_members =
             |signal| members.iter().for_each(|member| send_signal(member.pid.unwrap(), signal));
         replace_member_behind_partition(&fleet, &cluster);
@@ -120,9 +121,7 @@ fn the_successor_of_a_replaced_member_copies_from_the_standby() {
             fleet.machines[6].add_input_rule(&rule).unwrap();
         }
         signal_members(Signal::CONT);
-        wait_until("their successors start", || {
-            fleet.machines[6].count_enclaves().unwrap() == 2 * members.len()
-        });
+        wait_until("their successors start", || fleet.machines[6].count_enclaves().unwrap() == 2);
         fleet.machines[6].remove_input_rules().unwrap();
         wait_for_healthy_array(&cluster, true);
     });

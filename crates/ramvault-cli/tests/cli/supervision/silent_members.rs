@@ -9,8 +9,8 @@ use ramvault_protocol::SectorIndex;
 use super::fixture::is_running;
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::{
-    ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command, send_signal,
-    wait_until,
+    ENCLAVE, LITERAL, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command,
+    send_signal, wait_until,
 };
 
 const DOMAINS: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];
@@ -186,7 +186,7 @@ fn a_power_loss_after_a_move_of_every_slot_can_be_declared() {
 
 #[test]
 fn declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector() {
-    let (cluster, mut hosts) = start_deployment(5, &["--standbys=0"]);
+    let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", LITERAL]);
     write_stable_sector(&cluster);
     let declare_dead = |slots: &str| cluster.run(&["declare-dead", "--array", "0", "--slots", slots]);
     let slots = Vec::from_iter(list_slots(&cluster, "h0").iter().map(usize::to_string)).join(",");
@@ -237,7 +237,7 @@ fn declare_dead_refuses_to_complete_the_loss_of_a_cache_array() {
 
 #[test]
 fn a_dead_hosts_slots_can_be_moved_and_declared_dead_beside_a_damaged_sector() {
-    let (cluster, mut hosts) = start_deployment(6, &["--standbys=0"]);
+    let (cluster, mut hosts) = start_deployment(6, &["--standbys=0", LITERAL]);
     write_stable_sector(&cluster);
     let slots = Vec::from_iter(list_slots(&cluster, "h0").iter().map(usize::to_string)).join(",");
     hosts[0].kill();

@@ -35,6 +35,13 @@ impl TestHost {
         self.process.as_ref().unwrap().id()
     }
 
+    /// Counts the daemon's child processes.
+    pub fn count_enclaves(&self) -> usize {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid())).unwrap().flatten();
+        let lists = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("children")).ok());
+        lists.map(|pids| pids.split_whitespace().count()).sum()
+    }
+
     pub fn directory(&self) -> ClusterDirectory {
         ClusterDirectory::new(self.directory.path())
     }

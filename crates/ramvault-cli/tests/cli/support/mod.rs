@@ -21,6 +21,8 @@ use tempfile::TempDir;
 pub use self::binaries::{ENCLAVE, get_ramvault_path};
 
 pub const HOSTILE_RATES: &str = "drop=0.05,delay=0.05,replay=0.05,reorder=0.05,tamper=0.01";
+/// For a test whose schedule needs each member in a process of its own.
+pub const LITERAL: &str = "--members-per-enclave=1";
 /// Generous enough for two loaded cores.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -139,6 +141,14 @@ impl TestCluster {
         self.run(&["read", &sector.to_string()])
     }
 
+    /// Returns the path of the enclave with a suffix, which behaves the same and has another measurement.
+    pub fn sign_second_release(&self) -> String {
+        let path = self.directory().join("second").to_str().unwrap().to_owned();
+        std::fs::write(&path, [std::fs::read(ENCLAVE).unwrap(), b"second".into()].concat()).unwrap();
+        assert_success(self.run(&["sign", &path, "--release", "2"]));
+        path
+    }
+
     pub fn get_status(&self) -> ClusterStatus {
         self.cluster.get_status()
     }
@@ -176,7 +186,7 @@ impl TestCluster {
         self.kill_members(&[(array, slot)]);
     }
 
-    /// Kills the (array, slot) pairs at once, and returns once the supervisor has started their successors.
+    /// Kills the enclaves of the (array, slot) pairs at once, and returns once the supervisor has started their successors.
     pub fn kill_members(&self, members: &[(usize, usize)]) {
         let get_pids = || -> Option<Vec<u32>> {
             let status = self.get_status();
@@ -188,9 +198,10 @@ impl TestCluster {
             old_pids.is_some()
         });
         let old_pids = old_pids.unwrap();
+        let distinct_pids = std::collections::BTreeSet::from_iter(&old_pids);
         // Stopping all first keeps one from being replaced before the next is killed.
         for signal in [Signal::STOP, Signal::KILL] {
-            old_pids.iter().for_each(|&pid| send_signal(pid, signal));
+            distinct_pids.iter().for_each(|&&pid| send_signal(pid, signal));
         }
         wait_until("the killed members have restarted", || {
             get_pids().is_some_and(|pids| pids.iter().zip(&old_pids).all(|(new, old)| new != old))

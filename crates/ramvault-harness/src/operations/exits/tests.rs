@@ -26,6 +26,8 @@ fn list_start_events(voter: &SlotStatus, first_role: &str) -> [LogEvent; 3] {
         pid: voter.pid.unwrap(),
         release: voter.release,
         line,
+        array: Some(0),
+        slot: Some(0),
         ..LogEvent::default()
     };
     let [first, second] =
