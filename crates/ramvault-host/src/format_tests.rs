@@ -139,3 +139,25 @@ fn a_layout_that_release_0_3_0_has_stored_gets_its_later_fields_back() {
     keyring.verify_layout(&decoded).unwrap();
     assert!(decoded.has_same_plan(&layout));
 }
+
+#[test]
+fn a_layout_change_is_small_and_applies_only_to_its_own_base() {
+    let (cluster, _root) = open_fixture();
+    let keyring = crate::control::Keyring::load_for_operator(cluster.directory()).unwrap();
+    let mut base = Layout::clone(&cluster.get_layout());
+    let mut layout = Layout { generation: base.generation + 1, ..base.clone() };
+    layout.arrays[1].members[4].host = "other".to_owned();
+    layout.host_keys.insert("other".to_owned(), keyring.get_current_keys().control_key);
+    keyring.sign_layout(&mut layout).unwrap();
+    let bytes = serde_json::to_vec(&crate::layout::LayoutChange::new(&base, &layout).unwrap()).unwrap();
+    assert!(3 * bytes.len() < serde_json::to_vec(&layout).unwrap().len());
+    let apply_change = |base: &Layout| {
+        serde_json::from_slice::<crate::layout::LayoutChange>(&bytes).unwrap().apply_to(base, &keyring)
+    };
+    let result = apply_change(&base).unwrap();
+    keyring.verify_layout(&result).unwrap();
+    assert!(result.has_same_plan(&layout) && result.signature == layout.signature);
+    assert!(apply_change(&layout).unwrap_err().to_string().contains("the change is for layout generation"));
+    base.arrays[0].members[0].host = "other".to_owned();
+    assert!(apply_change(&base).unwrap_err().to_string().contains("differs from"));
+}

@@ -1,5 +1,6 @@
 //! The layout: which host runs each slot, at which address, with which build.
 
+mod change;
 mod encoding;
 mod groups;
 mod selection;
@@ -10,6 +11,7 @@ use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Result, ensure};
+pub(crate) use change::LayoutChange;
 use ramvault::Addresses;
 use ramvault_channel::ReleaseCertificate;
 pub use ramvault_control::SlotId;

@@ -1,5 +1,6 @@
 //! Decides the next generation of the layout with the hosts, and publishes it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -7,8 +8,11 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::{Cluster, STATUS_TIMEOUT, is_reachable};
 use crate::agreement::{Acceptor, Ballot, BallotOutcome, Phase, Vote, is_acceptor, run_ballot};
-use crate::control::{ChangeRequest, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts};
-use crate::{ClusterStatus, Layout};
+use crate::control::{
+    ChangeRequest, ChannelError, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts,
+};
+use crate::layout::LayoutChange;
+use crate::{ClusterStatus, HostStatus, Layout};
 
 /// Covers a reinstalled host's recovery of its votes, which it tries every 5 s.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -84,11 +88,29 @@ impl Cluster {
         Ok(())
     }
 
-    /// Sends `layout` to every host that `status` reached. A host that fails fetches it later.
+    /// Sends `layout` to every host that `status` reached and that lacked it. A host that fails fetches it later.
     pub(super) fn publish_layout(&self, layout: Arc<Layout>, status: &ClusterStatus) {
-        let clients = self.hosts.create_clients(|host| is_reachable(status, &host.name));
+        let base = self.get_layout();
+        let lagging = status
+            .hosts
+            .iter()
+            .filter(|host| host.error.is_none() && host.layout_generation < Some(layout.generation));
+        // Another release may serialize the layout differently.
+        let takes_change = |host: &HostStatus| {
+            host.layout_generation == Some(base.generation)
+                && host.version.as_deref() == Some(env!("CARGO_PKG_VERSION"))
+        };
+        let receivers = BTreeMap::from_iter(lagging.map(|host| (host.name.clone(), takes_change(host))));
+        let clients = self.hosts.create_clients(|host| receivers.contains_key(&host.name));
+        let change = LayoutChange::new(&base, &layout).map(Arc::new);
         query_hosts(clients, REQUEST_TIMEOUT, move |client| {
-            client.send_request::<()>(Request::ApplyLayout { layout: layout.clone(), creation_id: None })
+            let change = change.clone().filter(|_| receivers[&client.host.name]);
+            match change.map(|change| client.send_request::<()>(Request::ApplyLayoutChange { change })) {
+                // The host would delay the whole layout for as long again.
+                Some(Err(error)) if error.is::<ChannelError>() => Err(error),
+                Some(Ok(())) => Ok(()),
+                _ => client.send_request(Request::ApplyLayout { layout: layout.clone(), creation_id: None }),
+            }
         });
     }
 

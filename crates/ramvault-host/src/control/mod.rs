@@ -27,6 +27,7 @@ use ramvault_channel::{Evidence, Measurement, MinReleaseOrder, ReleaseCertificat
 use ramvault_protocol::{ArrayId, NodeKey};
 use serde::{Deserialize, Serialize};
 
+use crate::layout::LayoutChange;
 use crate::probe::Probe;
 use crate::{Layout, SlotId, SlotStatus};
 
@@ -86,6 +87,8 @@ pub(crate) enum Request {
     ReserveSlot { slot: SlotId },
     /// `()`. The layout is decided, or is the first one of `creation_id`. The members that it replaces leave later.
     ApplyLayout { layout: Arc<Layout>, creation_id: Option<u64> },
+    /// `()`: like `ApplyLayout`, for a host that has the change's base.
+    ApplyLayoutChange { change: Arc<LayoutChange> },
     /// `Acceptor`: the host's votes on the next generation.
     GetVotes,
     /// See [`ChangeRequest`].

@@ -272,6 +272,15 @@ impl Service {
             Request::ApplyLayout { layout, creation_id } => {
                 to_value(self.accept_layout(layout, creation_id)?)
             }
+            // The host has fetched that generation from another since the command's status.
+            Request::ApplyLayoutChange { change } if get_newer_layout(change.base_generation).is_some() => {
+                Ok(Value::Null)
+            }
+            Request::ApplyLayoutChange { change } => {
+                let base = layout.as_ref().context("the host has no layout")?;
+                let layout = Arc::unwrap_or_clone(change).apply_to(base, &self.keyring)?;
+                to_value(self.accept_layout(Arc::new(layout), None)?)
+            }
             Request::GetVotes => to_value(&*self.acceptor.lock()),
             Request::Change(request) => Ok(self.handle_change(request, volume_id)?),
             Request::RaiseMinRelease { slots, order } => {

@@ -17,6 +17,10 @@ pub struct ValueSignature {
 }
 
 impl ValueSignature {
+    pub(crate) fn get_signature(&self) -> Signature {
+        self.signature
+    }
+
     /// It verifies nothing.
     pub(crate) fn parse_copy<T: DeserializeOwned>(&self) -> serde_json::Result<T> {
         serde_json::from_str(&self.json)
@@ -27,6 +31,17 @@ impl Keyring {
     pub fn sign_value(&self, value: &impl Serialize) -> Result<ValueSignature> {
         let json = serde_json::to_string(value)?;
         let signature = self.select_key(Access::Change)?.sign_bytes(ControlStatement::Value, json.as_bytes());
+        Ok(ValueSignature { json, signature })
+    }
+
+    /// Fails unless the current control key has made `signature` for `value`, as this release serializes it.
+    pub fn restore_signature(&self, value: &impl Serialize, signature: Signature) -> Result<ValueSignature> {
+        let (json, key) = (serde_json::to_string(value)?, self.get_current_keys().control_key);
+        ensure!(
+            signature.is_valid_control(&key.0, ControlStatement::Value, json.as_bytes()),
+            "the value differs from the one that control key {} has signed",
+            key.get_fingerprint()
+        );
         Ok(ValueSignature { json, signature })
     }
 
