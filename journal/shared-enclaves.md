@@ -1,0 +1,94 @@
+# Many members in one enclave
+
+**Problem.** Each member was a process, so the main job had 845. A Nitro machine runs at most 4 enclaves, each on whole cores, so those need 212 machines for 12 GB of data,
+and verifying their real evidence would cost 1 to 6 CPU-seconds per attach. A cold read woke ten processes, and cost 1.5 ms of CPU.
+
+Release 0.3.0 on one 32-vCPU machine, with 3 million sectors at 20,000 updates/s, three runs each. One home array has 26 processes, and so stood in for shared enclaves before they existed.
+
+| | 64 homes | 1 home |
+|---|---|---|
+| p99 of 20 s in ms, hot sectors in their homes at first (noisy host) | 22, 12, 14 | 3.0, 3.5, 2.5 |
+| worst second in ms, 3 members of each array killed (noisy host) | 45, 46, 26 | 12, 61, 11 |
+| p99 of 8 s in ms, hot sectors in lines | 4.3, 3.4, 3.2 | 3.0, 2.9, 2.8 |
+| its cores | 8.4, 7.8, 7.5 | 5.8, 5.4, 5.4 |
+| peak updates/s, in thousands (noisy host) | 148, 153, 213 | 102, 84, 98 |
+
+So fewer processes should fix the cold start and save CPU, and one thread per enclave could lower the peak. [docs/enclave.md](../docs/enclave.md) describes the result.
+
+## Keys
+
+A key that a genesis lists is a voter with an empty table. If the enclave's key were its members', the host could end a founder and assign it again, and so roll an array back.
+Each member therefore has its own key. The secret has no `Clone`: it moves from the table of members into the endpoint, and is dropped with that. No list of used keys is needed, so none can overflow.
+
+The enclave reports an end only after the wipe, and refuses the array's next member until then. So the host can treat an end as it treated an exit, and the two tables never coexist.
+
+Requests of release 0.3.0 address a boot member. The alternative was two enclave modes. New hosts need that form anyway, for the enclaves that they adopt.
+
+## Threads
+
+| option | why not |
+|---|---|
+| One thread for everything | A status in JSON, an assignment's signature checks, a wipe and a heap trim would each delay commits |
+| A foreground thread for clients, and background threads for peers, with a lock per member | An endpoint's hints and dial tests need both kinds of session, and a refill check relies on the order of one peer's messages. A read would also wait for a preempted holder of its member's lock |
+| One I/O thread, and workers that decode | Sockets and session encryption are about half of a refill's CPU time, so the I/O thread would still be the limit |
+| **A control thread, and lanes that share nothing** | Chosen. The cost is a session and a packet per lane |
+
+The control thread sends a lane closures, and waits for their results. With a mutex per lane, a saturated lane would have starved it, and its stack would have held shards.
+
+`Abort` relied on one thread: a resumed joiner read the host's requests before it ran. Now a member that no record lists holds its output while the control sockets are readable or a batch is being served.
+
+### How many lanes
+
+A quiet 32-vCPU EPYC virtual machine, 3 million sectors in 64 homes on 13 enclaves, 20,000 updates/s, one run per row. Three enclaves of each group are killed, and the time is to the last joiner's vote.
+Members did not share their sessions yet. The repair budget was changed to select arrays per lane.
+
+| lanes | arrays per lane, and ranges per array | full redundancy, s | p99 meanwhile, ms | enclaves' cores |
+|--:|---|---|---|---|
+| 1 | 2, 12 | 5.6, 5.3 | 7.2, 6.5 | 15.6, 14.4 |
+| 1 | 4, 24 | 4.8 | 6.5 | 15.9 |
+| 2 | 1, 12 | 4.8, 4.8 | 8.8, 9.8 | 18.5, 16.3 |
+| 2 | 2, 24 | 4.7, 3.9 | 21.7, 12.8 | 18.8, 19.0 |
+| 4 | 1, 6 | 5.4, 5.4, 5.3 | 20.7, 17.4, 15.4 | 15.7, 15.9, 16.3 |
+| 4 | 1, 24 | 4.3, 4.4 | 20.6, 17.6 | 17.7, 19.4 |
+| 4 | 2, 24 | 4.0 | 25.4 | 19.1 |
+
+Repeats within a row differ in the number of malloc arenas (1 or 16) or in polling under load, and neither made a difference. One killed enclave took 3.8 to 4.1 s with any lane count, which is 0.35 GB/s.
+Eleven of the 28 kills have no time: the script, which followed the host's log, never saw their last vote. It was always the second kill and sometimes a later one, as a rotation of the log would cause, and no call failed.
+
+With shared sessions, 1 lane took 5.0 to 5.9 s at a p99 of 3 to 6 ms, 2 lanes 3.3 to 3.5 s at 11 ms, and 4 lanes 3.6 to 4.8 s at 15 to 25 ms.
+
+**The guess that one thread limits the refill to a quarter of its target was wrong.** The machine does. With three joiners, on a busy machine, a sector takes 12 us of the lanes' time, and the profile is flat:
+half is the kernel, 7% session encryption, 6% tags, 6% copies and wipes. 2 GB/s is 4.5 million sectors/s, and so 54 cores, or 31 to 45 at the 7 to 10 us of [refill.md](refill.md); full redundancy in 2 s needs 18 beside the 13 of the load.
+More lanes only take the cores on which commits would run. **The default is 1 lane, and both targets are missed.** Two lanes should suit an enclave that has cores of its own and a link above 10 Gbit/s; that was not measured.
+
+## A cache member's wakeup
+
+`perf` on the 13 cache members at 20,000 updates/s, on a busy machine.
+
+| part | share of samples |
+|---|--:|
+| kernel: exactly one `epoll_wait`, `recvfrom` and `sendto` per wakeup, and the context switch | 41% |
+| C library: copies, `malloc`, and the wipes of freed memory | 19% |
+| the label table and `apply_entry`, mostly cache misses | 9% |
+| the lane itself | 2.2% |
+| the 64 KiB stack wipe, without its `memset` (all of `memset` is 2.6%) | 0.5% |
+| clock reads | 0.2% |
+
+The stack wipe and the clock were suspects, and stay as they were. The wipe follows the answer, and an empty iteration now skips it. A warm member took 18 page faults per second.
+A cold one took a huge page's fault inside a commit, or 30 ms at its first message if it polled. Another thread now backs the table at that message.
+
+**Tried and removed:** handling a client's message one event late, while the next one's cells are prefetched. Under uniform reads `read_table` fell from 14.9 and 14.3% of the homes' samples to 12.2 and 12.6%, and the prefetch took 4.7 and 4.2%.
+
+## The heap trim
+
+`malloc_trim` holds the allocator's lock, so running it on another thread would not have helped. The trim now allocates the free memory in blocks, discards their pages with `MADV_DONTNEED_LOCKED`, and frees them.
+It also no longer unlocks the heap. A C program with a locked heap of freed 28 KiB blocks, CPU time of three runs:
+
+| free heap | `malloc_trim`: lock held, ms | `munlock` before it, ms | in blocks: longest step, ms | resident afterwards, MB: `malloc_trim`; blocks |
+|---|---|---|---|---|
+| 16 MB | 2.1, 2.7, 2.7 | 1.4, 1.4, 2.0 | 0.18, 0.35, 0.18 | 1.6; 1.8 |
+| 500 MB | 87, 84, 87 | 56, 45, 49 | 0.34, 0.44, 0.29 | 2.1; 7.9 |
+
+## Bugs that sharing caused
+
+[A flood delayed the other arrays](bugs/flood-delayed-the-other-arrays-of-an-enclave.md), and [a shared queue kept fragments of an ended member](bugs/queue-kept-fragments-of-an-ended-member.md).
