@@ -199,3 +199,9 @@ The earlier machines had needed 263 s. Nothing explains why the first joiner was
 | 3 | 0.49 | 0.38 | 3.2, 11.1 | 2.3, 2.7 |
 
 [repair-budget.md](repair-budget.md#one-large-array) has the figures for 13 machines.
+
+## With shared enclaves
+
+**2 GB/s and full redundancy in 2 s are missed.** One run with 1 million sectors on 26 enclaves, on a VM that was busy with other work, took 3.2 s after 3 members of every array were killed.
+In its profile the tags took 5% of the enclaves' samples, session encryption 6%, copies and wipes 7%, and the members' decoding about 4%. The rest is spread over the kernel, polling and the transport.
+No change inside the member can halve that, so none was tried. Each sector must cross the network nine times whatever decodes it.

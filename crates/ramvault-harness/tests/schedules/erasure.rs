@@ -1,9 +1,10 @@
 //! A deleted or rolled-back value leaves no shard behind.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use ramvault_harness::simulator::ReadValue::Discarded;
-use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, NodeId};
+use ramvault_harness::simulator::ReadValue::{Discarded, Written};
+use ramvault_harness::simulator::{Cluster, Corruption, FIRST_RELEASE, MessageKind, NodeId};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{CellLayout, PrefillKind, PrefillStage, Role};
 
@@ -188,4 +189,30 @@ fn a_member_that_reaches_half_of_its_peers_is_replaced() {
     script.write(writer, SECTOR, V2);
     script.run_for(std::time::Duration::from_secs(120));
     assert_eq!(script.get_members(0)[12], standby, "the standby has not replaced the member");
+}
+
+#[test]
+fn a_write_erases_the_old_shard_in_a_partly_decoded_range() {
+    let mut script = Script::start_with(|config| {
+        (config.member.limits.min_range_count, config.member.limits.decode_step_sectors) = (1, 1)
+    });
+    let (writer, decoder) = (script.writer, script.founders[1]);
+    let has_joiner_shard = |cluster: &Cluster| {
+        let shards = list_shards(cluster, decoder);
+        shards.iter().any(|held| (held.sector.0, held.shard_index) == (SECTOR, 0) && held.bytes.is_some())
+    };
+    let replies = script.hold_messages(move |envelope| {
+        envelope.to == decoder && envelope.get_kind() == MessageKind::FetchReply
+    });
+    script.restart_member(0, 0);
+    script.wait_until("the sources answer", |cluster| cluster.iter_held().count() >= 9);
+    script.hold_messages(move |envelope| envelope.from == writer && envelope.to == decoder);
+    script.write(writer, SECTOR, V2);
+    script.run_for(Duration::from_millis(30));
+    script.release(replies);
+    script.wait_until("the decoder has the joiner's shard", has_joiner_shard);
+    script.deliver_held(|_| true);
+    assert_eq!(script.get_status(decoder).commit, script.get_commit(0));
+    assert!(!has_joiner_shard(&script));
+    script.resume_service(Written(V2));
 }

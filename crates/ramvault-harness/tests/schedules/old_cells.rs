@@ -85,3 +85,20 @@ fn a_cell_that_missed_a_write_while_damaged_stays_invalid() {
     assert!(!cell.unwrap().is_valid);
     script.resume_service(Written(V2));
 }
+
+/// Neither cell has a header, whose mask would also reveal the older one.
+#[test]
+fn the_cell_of_an_earlier_discard_is_detected_by_its_counter() {
+    let mut script = Script::start();
+    let (writer, member) = (script.writer, script.founders[0]);
+    let mut cells = Vec::new();
+    for _ in 0..2 {
+        script.begin_batch(writer, &[(SECTOR, None)]);
+        script.wait_until_stable(writer);
+        cells.push(script.copy_cell(member, SECTOR));
+    }
+    script.corrupt(member, SECTOR, Corruption::Replace(cells.remove(0)));
+    assert_eq!(script.read(writer, SECTOR), ReadValue::Discarded);
+    script.wait_until_healthy(0);
+    assert_eq!(script.get_status(member).counters.bad_tags, 1);
+}
