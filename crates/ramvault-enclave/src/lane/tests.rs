@@ -112,7 +112,12 @@ fn a_panic_ends_only_its_member() {
         wait_until(|| table.access_count.load(Ordering::Relaxed) > access_count + 10);
         assert!(get_status(key).is_ok());
     }
-    assert_eq!(lane.run_job(|lane, _| lane.timers.len()), 2);
+    let timer_count = lane.run_job(|lane, now| {
+        // It sets the timers that have fired in this iteration.
+        lane.flush_output(now);
+        lane.timers.len()
+    });
+    assert_eq!(timer_count, 2);
 }
 
 #[test]
