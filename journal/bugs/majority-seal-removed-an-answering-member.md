@@ -13,6 +13,8 @@ That is two losses of a write at rest, which a 5+1 home does not survive. The or
 
 Test: `a_home_loses_a_write_that_was_stable_on_one_member_before_the_seal`.
 
+Seed 9756331 on 0508d85b had the same assumption in another order: members that still had the previous record completed `stable` from delayed reports, after the fourth loss. A dead member now counts as keeping the spares only if every live voter has a record that lists it (`a_home_loses_a_write_that_delayed_reports_make_stable_after_four_losses`).
+
 ## The needless removal
 
 The named member promised the ballot during the level, 0.4 ms before the `Accept`. With it the home had a read quorum and every sector, and the proposer removed it anyway, because only answers to the probe and the `Prepare` counted.

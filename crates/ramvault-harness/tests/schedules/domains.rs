@@ -2,8 +2,10 @@
 //!
 //! Domains 0 to 3 have three consecutive slots each, and domain 4 has slot 12.
 
+use std::time::Duration;
+
 use ramvault_harness::simulator::ReadValue::Written;
-use ramvault_harness::simulator::{FIRST_RELEASE, MessageKind, NodeId};
+use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, MessageKind, NodeId};
 use ramvault_protocol::{PrefillKind, PrefillStage, Role, Slot, SlotSet};
 
 use crate::script::*;
@@ -216,4 +218,23 @@ fn the_former_name_of_a_domain_takes_no_slot_with_an_outdated_layout() {
     let nodes = [replace_member(&mut script, 0, 0, None), replace_member(&mut script, 3, 1, None)];
     script.set_layout_generation(nodes[1], 2);
     nodes.into_iter().for_each(|node| script.wait_until_role(node, Role::Voter));
+}
+
+/// Only a record without the three dead members can be forced, and the domain has capacity for two of their joiners.
+#[test]
+fn a_joiner_without_capacity_does_not_block_a_forced_level() {
+    let mut script = start_script();
+    let (writer, founders) = (script.attach(0), script.founders.clone());
+    script.orphan_write(writer, V2, &founders[..12]);
+    script.declare_sector_lost(0, SECTOR);
+    founders[..12]
+        .iter()
+        .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipLogBit(SHARD_BIT)));
+    script.run_for(Duration::from_millis(1));
+    let joiners = [0, 3, 6].map(|slot| replace_member(&mut script, slot, 4, None));
+    let writer = script.attach(0);
+    assert_eq!(script.read(writer, 1), Written(V1));
+    script.run_for(SETTLING_TIME);
+    assert_eq!(count_voters(&script, joiners), 2);
+    assert!(script.get_status(joiners[2]).is_domain_full);
 }

@@ -94,8 +94,15 @@ impl ArrayOracle {
     fn count_surviving_shards(&self, sector: SectorIndex, version: Version) -> usize {
         // Unless a dead member holds `stable` back, messages that are in flight can rightly erase the spares.
         let mut views = self.listed_views.iter().flatten().map(|&index| &self.views[index]);
+        // A member with an older record can still complete `stable` from the delayed reports of that record's members.
+        let live_views = self.views.iter().filter(|view| view.is_alive && view.is_voter());
+        let oldest_segment = live_views.map(|view| view.status.record.segment).min().unwrap_or_default();
+        let blocks_stable = |view: &MemberView| {
+            let join_segment = self.get_record().slots[view.slot.index()].join_segment;
+            !view.is_alive && view.get_applied() < version && join_segment <= oldest_segment
+        };
         let keeps_spares = self.missing_slots.len() <= self.geometry.loss_tolerance()
-            || (version > self.stable && views.any(|view| !view.is_alive && view.get_applied() < version));
+            || (version > self.stable && views.any(blocks_stable));
         let count_shards = |view: &MemberView| {
             // A member that has missed two records cannot tell which of its provisional entries committed.
             if view.status.record.segment.next() < self.get_record().segment && view.status.commit < version {

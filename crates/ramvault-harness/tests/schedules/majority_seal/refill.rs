@@ -193,3 +193,31 @@ fn a_stable_write_without_shards_blocks_no_level() {
     let writer = script.attach(0);
     assert_eq!(script.read(writer, 1), Written(V1));
 }
+
+/// The reports are from the previous record, whose members had all applied the write.
+#[test]
+fn a_home_loses_a_write_that_delayed_reports_make_stable_after_four_losses() {
+    let mut script = Script::start_with_all_spares();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let laggard = founders[11];
+    script.write(writer, SECTOR, V2);
+    script.drop_messages(move |envelope| envelope.to == writer);
+    script.hold_messages(move |envelope| envelope.to == laggard && envelope.from != writer);
+    script.drop_messages(match_kind(MessageKind::Status));
+    script.run_for(Duration::from_secs(1));
+    script.kill(writer);
+    let (segment, joiner) = (script.get_record(0).segment, script.restart_member(0, 12));
+    script.run_for(Duration::from_millis(10));
+    script.kill(joiner);
+    script.wait_until("the joiner is listed", |cluster| cluster.get_record(0).segment > segment);
+    founders[..3].iter().for_each(|&member| script.kill(member));
+    script.deliver_held(|held| held.get_kind() == MessageKind::Status && held.message.segment == segment);
+    assert_eq!(script.get_status(laggard).stable, script.get_commit(0));
+    script.heal();
+    script.run_for(SETTLING_TIME);
+    for slot in [0, 1, 2, 12] {
+        script.restart_member(0, slot);
+    }
+    script.order_recovery(0, &[&founders[..3], &[joiner]].concat());
+    check_recovery_with(script, |_| Corrupt);
+}
