@@ -1,0 +1,48 @@
+# Admission by delay
+
+## Problem
+
+The only limit was 16,384 open calls. At 44,000 updates/s that backlog takes 370 ms, so with a deadline of 50 ms every admitted call expired: five times the sustainable load left 734 updates/s, and at twice the load 56% of the calls ended as `OutcomeUnknown`.
+
+## Options
+
+Only the last row was built. The others failed on paper, or as earlier versions of it in `tests/volume/overload.rs`.
+
+| option | why not, or why |
+|---|---|
+| Refuse while the oldest call is late, as CoDel does | At ten times the capacity, 250 ms of work enters before the signal |
+| Open calls divided by the present rate | An idle volume's rate is the offered one, so it refuses bursts. The calls of a silent home count as a backlog |
+| Latency divided by the open calls | After a stall it refuses calls that the draining backlog would serve |
+| **The lower of the last two, once calls have really queued** | Each errs in the case that the other gets right. Callers read four atomics, and refuse on their own thread |
+
+A second check, before a write is sent, turns what the first lets through into a refusal instead of an unknown outcome.
+
+## Wrong guesses
+
+- That a window should last one turnover of the backlog. At ten times the load the first estimate then came after 220 ms of work had entered. That run had 9,917 unknown outcomes for 69,941 successes. Windows now have 16 successes, and each call records how many were open at its start.
+- That the last commit's latency predicts the next. It lags a growing queue, so it is scaled by the queue's length, but at most twice, or a stall would be extrapolated.
+
+## Measurements
+
+32 vCPUs of AMD EPYC, of which 13 hosts and the client share 8. 150,000 updates/s are offered to 8 homes, about twice the capacity. Three runs, with 37, 12 and 20 s of stolen CPU time in 2 minutes.
+
+| per second | no deadline | 50 ms |
+|---|---|---|
+| successes | 73,097, 72,552, 71,576 | 66,470, 68,913, 62,157 |
+| `OutcomeUnknown` | 0 | 102, 139, 141: 0.07 to 0.09% of the calls |
+| p99 of a refusal | 3 us | 11 to 30 ms, because over 1% come from the second check |
+
+So the goodput is 87 to 95%. Ten times the load has run only in virtual time, where it keeps over 95%.
+
+## Reads on a slow link
+
+4,096 open reads on 50 Mbit/s, for 30 s. Each row adds to the one above, and has one run unless it says otherwise.
+
+| change | succeeded | failed | link bytes per byte read |
+|---|---|---|---|
+| shared sessions and admission | 34,447 | 711 | 1.33 |
+| no hedge while the missing members still deliver, and the quorum with the fewest unanswered sectors | 40,801 | 1,190 | 1.09 |
+| a window of batches that shrinks when they queue, two runs | 44,032 and 44,801 | 255 and 0 | 1.05 |
+| the first estimate allows for partly delivered batches, three runs | 42,752 to 44,838 | 0 | 1.05 to 1.06 |
+
+Removing the hedges did not end the timeouts. With 17 MB requested at once, the connections got so unequal shares that latencies ranged from 0.1 to 5 s around a mean of 3. The window keeps that backlog in the writer's queue, which has an order.
