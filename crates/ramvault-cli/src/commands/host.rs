@@ -34,6 +34,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     // With huge pages, the allocator's heaps for two threads per enclave take four times the memory
     // (journal/command-times.md). An enclave turns them on again for its table.
     rustix::thread::disable_transparent_huge_pages(true).ok();
+    // Each request has a new thread, and glibc would keep the peak of up to 8 heaps per core (journal/controller.md).
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `mallopt` has no preconditions.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 2)
+    };
     let directory = arguments.cluster.get_directory();
     let name = Deployment::load(&directory.get_deployment_path())?.get_host(&arguments.name)?.name.clone();
     let log_path = directory.get_log_path(&name);

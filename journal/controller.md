@@ -1,0 +1,68 @@
+# The controller
+
+## Problem
+
+135 of this journal's first 425 bugs, classified by a model from their titles, had one cause: the layout and the record both defined membership, and each host and command decided alone, in code that no simulator ran.
+Each host asked every other host of its arrays once a second, with a new connection, thread and handshake. On one machine, 200 idle daemons used 11 cores, and hosts more than 250 ms apart never healed.
+
+## Decision
+
+`ramvault-control` has two state machines without I/O. A `Controller` turns reports into orders, and a `HostAgent` follows them as far as its own layout permits. An order can only start or end a candidate on a standby, or ask for a handover from one, and the array decides each. So a controller needs no agreement and no stored state.
+
+The options below were argued, not measured.
+
+| question | option | verdict |
+|---|---|---|
+| How many sessions? | One, with the first live controller, as first planned | No. A controller is a storage host, so its death is a case to heal, and the next one would start its timers late. A host that cannot reach the first would report to another that hears nobody else |
+| | The second controller forwards to the first | No. It covers that partition, but a forwarded report needs its own signature |
+| | One with each of five | Chosen. All five have warm timers, and a host follows the one that hears the most. Among equals it prefers one that has run for a grace period, so that a controller in a crash loop delays nothing |
+| Which channel? | `rustls`, as first planned | No. Commands must still speak the Noise channel to daemons of 0.3.0, so it would be a second stack, with a second copy of the tickets and the rotations. A [key per host](host-keys.md) is one more signature in the present one |
+| Who may kill a replaced enclave? | The controller | No. One host could then claim a `min_release` and kill live voters. The host still asks the others itself, and only while it has such an enclave |
+| Does a group's slot return at once? | Once every array has filled | No. The filled successors would follow the log meanwhile, and one stuck array would hold all. The slot takes one standby in all arrays, and each returns when it can |
+| Who limits a machine's enclaves? | The agent, as first built | Deleted. It cannot see a successor at the spare address, and the supervisor has the same rule |
+| Five acceptors for the layout? | | Not built. Array 0's hosts are already at most 15 however large the deployment is, and changing them needs a joint majority with daemons of 0.3.0 |
+| Each host gets only its part of the layout? | | Not built. Every command and `status` take the layout from any host. A host gets only the changed arrays instead, and checks the signature of the whole that it builds from them |
+
+## What the simulator found
+
+| seeds | cause |
+|---|---|
+| 1 of 4,000 | A real livelock, which the old rule had too. A new candidate counts as filling until it learns that its domain is full. Two such standbys cancelled each other in turn, and the third, which had capacity, never started. A stalled standby now gives way only to one that has ranges |
+| 26 of 145 | The model: a replaced voter learns the record on a new session, and the simulated network had none |
+| 7 of 1,500 | The model: a slot that moves to another port of the same host needs a successor there |
+| 15 of 1,758 | The model: a standby's candidate never copies from a live member, also once the layout has given it the slot. The supervisor already ends it. Also, the model's `move --dead` ignored the other slots' standbys |
+
+SWEEP
+No change of the controller or the agent made a live voter end, forged orders included, because the arrays refuse. So the mutation for that oracle changes the supervisor's model.
+
+## Measurements
+
+200 daemons in network namespaces of one busy 32-core machine, with 65 arrays, one member per enclave, and 390 standbys. One run each. The new daemon is a debug build at optimization level 1; the figures of 7d9eefd are from an earlier run of a release build. No run had 1,000 hosts.
+
+| | 7d9eefd | now | by |
+|---|---|---|---|
+| Idle, cores per daemon | 0.055 | 0.0034, and 0.028 on a controller | the sessions |
+| `create`, bytes received by all hosts | 9.7 GB | 1.8 to 2.0 GB, with a copy of the enclave for each | a blank daemon asks for the generation first, and downloads from one host |
+| A reinstalled daemon's peak | 1.4 GiB | 32 MiB | the same |
+| Moving a host's 5 slots | | 1,047 MB with whole layouts, 373 MB with changes | `LayoutChange` |
+| `status` | | 0.3 s | |
+| From a power cut until the standbys have started | | 31.7 s, with a grace period of 30 | |
+
+A starting daemon asked all hosts, so starting all grew with the square. It now asks 32.
+What remains of a move is mostly outside the publication: each vote carries one or two whole layouts, and the command polls `status`, whose hosts probe 15,000 addresses. `create` opens 200,000 connections.
+
+On 13 hosts, one daemon's anonymous memory under 800 scrapes:
+
+| glibc heaps | first scrape | 200th | 800th |
+|---|---|---|---|
+| default | 17.6 MiB | 30.2 | 37.2 (38.7 after 1,600) |
+| 1 | 10.6 | 11.6 | 11.8 |
+ARENA
+
+It was no leak: each request has a new thread, and each heap keeps its peak. A daemon has two, so that a status request need not wait for a thread of lower priority that holds the only one.
+
+## Limits
+
+- If all five controllers are down, nothing heals until a `move --dead` replaces one.
+- A daemon of 0.3.0 sends no report. It heals by its own rule, for which new daemons still answer `GetHeartbeat`, and a slot returns to it from a new daemon's standby only after its upgrade.
+- A daemon still serves one volume. The state machines take arrays of any volumes in one group.
