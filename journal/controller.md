@@ -57,7 +57,7 @@ On 13 hosts, one daemon's anonymous memory under 800 scrapes:
 |---|---|---|---|
 | default | 17.6 MiB | 30.2 | 37.2 (38.7 after 1,600) |
 | 1 | 10.6 | 11.6 | 11.8 |
-ARENA
+| 2 | 12.0 | 12.2 | 12.2 |
 
 It was no leak: each request has a new thread, and each heap keeps its peak. A daemon has two, so that a status request need not wait for a thread of lower priority that holds the only one.
 

@@ -182,13 +182,11 @@ impl HostAgent {
 
     /// Hosts that hear the same controllers follow the same one: the first of those that know the most.
     fn select_orders(&self, now: Timestamp) -> Option<&Orders> {
-        // A voter on a standby that a missed plan has dropped would not be restarted.
-        let generation = self.iter_orders(now).map(|(_, orders)| orders.generation).max()?;
-        let current =
-            self.iter_orders(now).map(|(_, orders)| orders).filter(|orders| orders.generation == generation);
-        let best = current
-            .min_by_key(|orders| Reverse((orders.host_count, orders.uptime >= self.plan.grace_period)));
-        best.filter(|_| generation == self.plan.generation)
+        // Once the controllers have a newer plan, this host's standbys may have been dropped. The claim of one
+        // controller must not stop the others, because this host may never be able to verify it.
+        let orders = self.iter_orders(now).map(|(_, orders)| orders);
+        let current = orders.filter(|orders| orders.generation == self.plan.generation);
+        current.min_by_key(|orders| Reverse((orders.host_count, orders.uptime >= self.plan.grace_period)))
     }
 
     fn find_location(&self, id: SlotId) -> Option<&Location> {

@@ -323,6 +323,18 @@ fn a_host_that_has_missed_a_plan_starts_nothing_and_the_next_standby_does() {
 }
 
 #[test]
+fn a_controller_whose_plan_no_host_can_fetch_delays_no_standby() {
+    let mut deployment = Deployment::start(&[13]);
+    deployment
+        .controllers
+        .get_mut(&0)
+        .unwrap()
+        .set_plan(Arc::new(Plan { generation: 9, ..create_plan(&[13]) }));
+    deployment.kill_host(9);
+    deployment.assert_change_after(GRACE_SECONDS, &[(3, 9, Active)]);
+}
+
+#[test]
 fn a_slot_returns_only_while_its_host_has_a_filled_enclave_at_an_open_port() {
     let mut deployment = Deployment::start(&[13]);
     deployment.heal_first_slot();

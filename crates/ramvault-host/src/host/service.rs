@@ -238,7 +238,7 @@ impl Service {
             Request::GetRecentStatus => to_value(self.get_recent_report()),
             Request::GetSlotStatuses { silent_slots } => to_value(self.get_slot_statuses(&silent_slots)),
             Request::GetHeartbeat => to_value(self.create_activity_report()),
-            Request::OpenSession { .. } => to_value(self.sessions.check_capacity()?),
+            Request::OpenSession { host_name } => to_value(self.check_session(&host_name)?),
             Request::SurveyMembers { slots } => to_value(self.survey_members(&slots)),
             Request::ProbePeer { peer_name, ports } => to_value(self.probe_peer(&peer_name, &ports)?),
             Request::OpenProbePorts { check_id, count } => to_value(self.open_probe_ports(check_id, count)?),

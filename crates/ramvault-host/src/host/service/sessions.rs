@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use ramvault_control::{CONTROLLER_COUNT, Controller, Orders, Plan, Report};
+use ramvault_control::{CONTROLLER_COUNT, Controller, Group, Orders, Plan, Report};
 use ramvault_protocol::{ArrayId, Timestamp};
 
 use super::Service;
@@ -89,15 +89,6 @@ impl Sessions {
             .and_then(|volume| Some((volume.volume_id, volume.plan.controllers.get(index)?.clone())))
     }
 
-    pub fn check_capacity(&self) -> Result<()> {
-        ensure!(self.volume.lock().is_some(), "the host has no volume");
-        ensure!(
-            Arc::strong_count(&self.session_permit) <= MAX_SESSION_COUNT,
-            "the host already has {MAX_SESSION_COUNT} sessions"
-        );
-        Ok(())
-    }
-
     /// Serves `host` on a thread of its own, so that the session takes none of the control port's connections.
     pub fn accept_session(self: &Arc<Self>, host: String, channel: ControlChannel) -> std::io::Result<()> {
         let (sessions, permit, session_id) =
@@ -146,6 +137,22 @@ impl Sessions {
 }
 
 impl Service {
+    /// A host that the layout omits is admitted if `hosts.toml` lists it, because its orders tell it of the newer layout.
+    pub(super) fn check_session(&self, host_name: &str) -> Result<()> {
+        let plan = self.sessions.volume.lock().as_ref().map(|volume| volume.plan.clone());
+        let plan = plan.context("the host has no volume")?;
+        ensure!(
+            plan.groups.iter().flat_map(Group::iter_hosts).any(|host| host == host_name)
+                || self.load_deployment().hosts.iter().any(|host| host.name == host_name),
+            "neither the layout nor hosts.toml lists the host of this session"
+        );
+        ensure!(
+            Arc::strong_count(&self.sessions.session_permit) <= MAX_SESSION_COUNT,
+            "the host already has {MAX_SESSION_COUNT} sessions"
+        );
+        Ok(())
+    }
+
     pub(super) fn record_reboot(&self, slots: Vec<SlotId>) {
         let Some(layout) = self.get_layout() else { return };
         self.sessions.expect_reboot(slots.into_iter().filter(|&id| layout.has_slot(id)));

@@ -7,18 +7,23 @@ use crate::control::{HostClient, KeySet, PublicKey};
 use crate::supervisor::EnclaveLifetime;
 use crate::{KeyKind, LOCAL_HOST_NAME};
 
+fn create_service(directory: ClusterDirectory, address: std::net::SocketAddr) -> Service {
+    let deployment = Deployment::new_local(address, address);
+    let host = deployment.hosts[0].clone();
+    let supervisor =
+        Supervisor::new(&directory, &host, address.ip(), None, EnclaveLifetime::EndsWithHost, false).unwrap();
+    let keyring = Keyring::load_for_host(&directory, &host.name).unwrap();
+    Service::new(directory, deployment, host, address.ip(), keyring, supervisor).unwrap()
+}
+
 #[test]
 fn a_request_that_waits_for_the_lock_during_the_rotation_of_its_key_is_refused() {
     let (root, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     let (directory, address) = (ClusterDirectory::new(root.path()), listener.local_addr().unwrap());
     KeyKind::ALL.iter().for_each(|&kind| assert!(directory.generate_key(kind).unwrap()));
-    let deployment = Deployment::new_local(address, address);
-    let (host, keyring) = (deployment.hosts[0].clone(), Keyring::load_for_operator(&directory).unwrap());
-    let supervisor =
-        Supervisor::new(&directory, &host, address.ip(), None, EnclaveLifetime::EndsWithHost, false).unwrap();
-    let host_keyring = Keyring::load_for_host(&directory, &host.name).unwrap();
-    let service =
-        Service::new(directory, deployment, host.clone(), address.ip(), host_keyring, supervisor).unwrap();
+    let (keyring, service) =
+        (Keyring::load_for_operator(&directory).unwrap(), create_service(directory, address));
+    let host = service.config.clone();
     let control_key = PublicKey::from_secret(&ControlKey::generate());
     let key_set = KeySet { generation: 1, control_key, ..keyring.get_current_keys() }
         .sign_with(&keyring.select_key(Access::Change).unwrap());
@@ -37,4 +42,19 @@ fn a_request_that_waits_for_the_lock_during_the_rotation_of_its_key_is_refused()
     });
     service.supervisor.shut_down();
     assert!(result.unwrap_err().to_string().contains("retired during the request"));
+}
+
+#[test]
+fn a_controller_refuses_the_session_of_an_unknown_host() {
+    let (root, address) = (tempfile::tempdir().unwrap(), "127.0.0.1:1".parse().unwrap());
+    let directory = ClusterDirectory::new(root.path());
+    KeyKind::ALL.iter().for_each(|&kind| assert!(directory.generate_key(kind).unwrap()));
+    let service = create_service(directory, address);
+    let get_error = |name| service.check_session(name).unwrap_err().to_string();
+    assert!(get_error(LOCAL_HOST_NAME).contains("no volume"));
+    let (grace_period, groups, controllers) = Default::default();
+    let plan = ramvault_control::Plan { generation: 1, grace_period, groups, controllers };
+    service.sessions.set_plan(ArrayId([0; 32]), Arc::new(plan));
+    service.check_session(LOCAL_HOST_NAME).unwrap();
+    assert!(get_error("other").contains("neither the layout nor hosts.toml"));
 }
