@@ -31,8 +31,10 @@ The options below were argued, not measured.
 | 26 of 145 | The model: a replaced voter learns the record on a new session, and the simulated network had none |
 | 7 of 1,500 | The model: a slot that moves to another port of the same host needs a successor there |
 | 15 of 1,758 | The model: a standby's candidate never copies from a live member, also once the layout has given it the slot. The supervisor already ends it. Also, the model's `move --dead` ignored the other slots' standbys |
+| 2 of 30,000 | Real: each array counted its own unanswered orders, so one slot took two standbys of a full machine, and one array stayed down. A slot now takes only the standby that it has in another array |
+| 2 of 30,000 | The model gave a slot the address of a standby that a host with an older layout had just filled. It now waits for that enclave |
+| 1 of 30,000 | Real, and open: in a 4+1 array, a voter on a dropped standby filled the domain of a slot that was down, and could not hand over without that slot. With 10+3 it takes three such slots. The oracle exempts it, and the README lists it |
 
-SWEEP
 No change of the controller or the agent made a live voter end, forged orders included, because the arrays refuse. So the mutation for that oracle changes the supervisor's model.
 
 ## Measurements

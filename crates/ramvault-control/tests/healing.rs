@@ -192,6 +192,23 @@ fn a_slot_prefers_the_standby_that_it_has_in_another_array() {
 }
 
 #[test]
+fn arrays_whose_orders_have_timed_out_unequally_often_take_one_standby() {
+    let mut deployment = Deployment::start(&[13, 13]);
+    let old_plan = Arc::new(Plan { generation: 0, ..create_plan(&[13, 13]) });
+    (3..=6).for_each(|host| {
+        _ = deployment.agents.insert(host, HostAgent::new(&host.to_string(), old_plan.clone(), &[], &[]))
+    });
+    deployment.set_stage(1, 1, Stage::Stalled);
+    deployment.run_seconds(7);
+    deployment.kill_host(1);
+    deployment.run_seconds(2 * GRACE_SECONDS);
+    deployment.agents.values_mut().for_each(|agent| agent.set_plan(deployment.plan.clone(), &[]));
+    deployment.run_seconds(2);
+    let activations = deployment.list_activations();
+    assert_eq!(activations, [activations[0]; 2]);
+}
+
+#[test]
 fn a_dead_standby_host_is_replaced_like_any_other() {
     let mut deployment = Deployment::start(&[13]);
     deployment.heal_first_slot();

@@ -83,8 +83,8 @@ impl<'a> GroupRound<'a> {
         activities.find(|activity| activity.port == standby.address.port()).map(|activity| activity.id.slot)
     }
 
-    /// Returns the indexes of the standbys that can take `id`. Those that have its slot in other arrays come first, so
-    /// that the slot stays one enclave.
+    /// Returns the indexes of the standbys that can take `id`: only those that have its slot in other arrays, if any
+    /// does, so that the slot stays one enclave.
     fn list_eligible_standbys(&self, id: SlotId, occupants: &[Option<u8>]) -> Vec<usize> {
         let is_eligible = |&index: &usize| {
             let host = &self.group.standbys[index].host;
@@ -92,9 +92,9 @@ impl<'a> GroupRound<'a> {
                 && *host != self.group.slots[usize::from(id.slot)].host
                 && self.hosts.get(host).is_some_and(|view| !view.is_drained && !view.slots.contains_key(&id))
         };
-        let mut indexes = Vec::from_iter((0..occupants.len()).filter(is_eligible));
-        indexes.sort_by_key(|&index| occupants[index].is_none());
-        indexes
+        let (occupied, free): (Vec<_>, Vec<_>) =
+            (0..occupants.len()).filter(is_eligible).partition(|&index| occupants[index].is_some());
+        if occupied.is_empty() { free } else { occupied }
     }
 }
 

@@ -144,7 +144,10 @@ impl Simulation {
             }
         }
         for (&id, &(port, kind)) in daemon.targets.iter().filter(|(id, _)| !members.contains_key(id)) {
-            if is_drained || self.machines[index].paused_ports.contains_key(&port) {
+            // A plan can give a slot the address of a standby that another slot has taken since the command's status.
+            let is_taken = kind == PrefillKind::Successor
+                && members.iter().any(|(other, member)| member.port == port && other.slot != id.slot);
+            if is_drained || is_taken || self.machines[index].paused_ports.contains_key(&port) {
                 continue;
             }
             if !self.machines[index].has_capacity(port) {

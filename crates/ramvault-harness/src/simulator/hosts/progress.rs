@@ -87,9 +87,22 @@ impl Simulation {
             })
     }
 
+    /// Returns whether full domains refuse as many slots as the array can lose. No member may then hand over, which
+    /// alone would free a domain, so an operator must move one of those slots.
+    fn is_deadlocked(&self, array: usize) -> bool {
+        let is_refused = |id: &SlotId| {
+            let mut members = self.machines.iter().filter_map(|machine| machine.members.get(id)).peekable();
+            members.peek().is_some()
+                && members.all(|member| self.cluster.get_status(member.node).is_domain_full)
+        };
+        self.iter_array_slots(array).filter(is_refused).count()
+            >= self.cluster.get_geometry(array).loss_tolerance()
+    }
+
     fn find_misplaced_slot(&self) -> Option<SlotId> {
         let plan = self.get_plan();
-        let mut slots = plan.groups.iter().flat_map(Group::iter_slots);
+        let mut slots =
+            plan.groups.iter().flat_map(Group::iter_slots).filter(|(id, _)| !self.is_deadlocked(id.array));
         let slot = slots.find(|&(id, location)| {
             let members = self
                 .machines
