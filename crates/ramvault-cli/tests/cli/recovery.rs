@@ -8,8 +8,7 @@ use ramvault_host::ArrayState::{self, Degraded, Lost, Recoverable, Unavailable};
 
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::{
-    LITERAL, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command, send_signal,
-    wait_until,
+    Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command, send_signal, wait_until,
 };
 
 const HOME: usize = 0;
@@ -247,10 +246,7 @@ fn a_confirmed_plan_does_not_give_up_later_members_of_its_slots() {
 
 #[test]
 fn a_confirmed_plan_does_not_give_up_members_whose_hosts_have_returned() {
-    let deployment = TestDeployment::start(&["a", "b", "c", "d", "e", "f", "g"], "");
-    let (cluster, mut hosts) =
-        deployment.create_volume(&["--arrays=1", "--sectors=1000", "--standbys=0", LITERAL]);
-    fill_volume(&cluster);
+    let (cluster, mut hosts) = start_deployment(7, "--standbys=0");
     let pids = hide_hosts(&mut hosts[..2]);
     let plan = cluster.cluster().plan_recovery(None).unwrap().0;
     assert_eq!(plan.arrays.len(), 2);

@@ -259,7 +259,7 @@ fn a_dead_hosts_slots_can_be_moved_and_declared_dead_beside_a_damaged_sector() {
 
 #[test]
 fn declare_dead_refuses_paused_members_on_the_source_host_of_a_move() {
-    let (cluster, mut hosts) = start_deployment(6, &["--standbys=0", LITERAL]);
+    let (cluster, mut hosts) = start_deployment(6, &["--standbys=0"]);
     write_stable_sector(&cluster);
     let slots = list_slots(&cluster, "h0");
     send_signals(&list_pids(&cluster, "h0"), Signal::STOP);

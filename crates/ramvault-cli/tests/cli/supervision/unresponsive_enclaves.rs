@@ -7,9 +7,7 @@ use super::silent_members::{
     limit_memory, list_pids, list_slots, start_deployment, start_deployment_without,
 };
 use crate::support::deployment::TestHost;
-use crate::support::{
-    LITERAL, Signal, TestCluster, assert_success, send_signal, wait_until, wait_with_timeout,
-};
+use crate::support::{Signal, TestCluster, assert_success, send_signal, wait_until, wait_with_timeout};
 
 /// With a grace period of 1 s, a successor starts after 12 s, and its slot would return 2 s after it has filled.
 const RETURN_TIME: Duration = Duration::from_secs(20);
@@ -62,7 +60,7 @@ fn a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port() {
 
 /// The signer must reach the successor before the handover, at the port that the hung process has.
 fn assert_return_under_a_signer(is_daemon_restarted: bool) {
-    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1", LITERAL]);
+    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
     let (volume, slot, pid) = (cluster.attach(), list_slots(&cluster, "h6")[0], list_pids(&cluster, "h6")[0]);
     send_signal(pid, Signal::STOP);
     if is_daemon_restarted {
@@ -88,7 +86,7 @@ fn the_slot_of_an_adopted_hung_member_returns_under_a_signer() {
 }
 
 fn assert_move_of_a_hung_member(is_daemon_restarted: bool) {
-    let (cluster, mut hosts) = start_deployment(7, &["--standbys=0", "--grace-seconds=1", LITERAL]);
+    let (cluster, mut hosts) = start_deployment(7, &["--standbys=0", "--grace-seconds=1"]);
     let pid = list_pids(&cluster, "h6")[0];
     send_signal(pid, Signal::STOP);
     if is_daemon_restarted {
@@ -181,7 +179,7 @@ fn assert_healing_without_a_standby(cluster: &TestCluster, hosts: &mut [TestHost
 
 #[test]
 fn the_slot_of_an_unidentified_enclave_heals_without_a_standby() {
-    let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--grace-seconds=1", LITERAL]);
+    let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
     assert_healing_without_a_standby(&cluster, &mut hosts);
 }
 
@@ -196,7 +194,7 @@ fn a_hung_enclave_of_an_unknown_array_is_not_killed_for_its_successor() {
 #[test]
 fn a_hung_enclave_is_killed_although_its_daemon_restarts_while_its_successor_fills() {
     let (cluster, mut hosts) =
-        start_deployment(5, &["--standbys=0", "--grace-seconds=1", "--refill-seconds=10", LITERAL]);
+        start_deployment(5, &["--standbys=0", "--grace-seconds=1", "--refill-seconds=10"]);
     let pids = cluster.list_member_pids();
     let hung_pid = list_pids(&cluster, "h0")[0];
     send_signal(hung_pid, Signal::STOP);
