@@ -24,7 +24,9 @@ An enclave lists its members by array id, because an index means nothing once it
 The old rules now give a member a proof, and one function kills. A proof is final (never assigned, or replaced in a known occupancy), or holds while the enclave has been silent since some time (a candidate). An enclave's proof is the weakest of its members'.
 An enclave that answers is never killed: it wipes the member.
 
-The published socket names look like a complete list of members, but another user can take a name first. So an adopted shared enclave is killed only after it has listed its members once. A hung enclave whose daemon restarts therefore needs an operator, where a dedicated one does not.
+The published socket names look like a complete list of members, but another user can take a name first. `/proc/net/unix` can also skip a line.
+The first rule killed an adopted shared enclave only after it had listed its members once. Then a hung enclave whose daemon restarts kept its port forever, and four tests of healing failed.
+Now the enclave also publishes the number of its members, and withdraws it during an assignment. The list is complete if both agree.
 
 ## One spare address
 

@@ -22,7 +22,7 @@ pub fn format_summary(status: &ClusterStatus) -> String {
     let home_count = status.arrays.iter().filter(|array| array.role == ArrayRole::Home).count();
     let voter_count = status.iter_members().filter(|member| member.is_voter()).count();
     format!(
-        "{}: {} sectors ({}) on {} and a cache array; {voter_count} of {} enclaves vote",
+        "{}: {} sectors ({}) on {} and a cache array; {voter_count} of {} members vote",
         status.get_state(),
         HumanCount(status.capacity),
         HumanBytes(status.capacity * ramvault::SECTOR_BYTES as u64),

@@ -22,7 +22,7 @@ use ramvault_transport::{Address, TransportStatus};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{ControlClient, ControlError};
-pub use self::server::{create_array_socket_prefix, get_peer_credentials};
+pub use self::server::{create_array_socket_prefix, create_count_socket_name, get_peer_credentials};
 pub use ramvault_protocol::{PeerAnswer, PeerView};
 
 /// The longest request or response line.

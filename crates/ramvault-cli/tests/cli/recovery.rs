@@ -251,6 +251,8 @@ fn a_confirmed_plan_does_not_give_up_members_whose_hosts_have_returned() {
     let plan = cluster.cluster().plan_recovery(None).unwrap().0;
     assert_eq!(plan.arrays.len(), 2);
     hosts[..2].iter_mut().for_each(TestHost::start);
+    // A daemon listens before it answers.
+    cluster.wait_for_status(|status| status.hosts.iter().all(|host| host.error.is_none()));
     assert_refusal(cluster.run(&["recover", "--all", "--yes"]), "runs it as process");
     let result = cluster.cluster().recover_arrays(&plan, OBSERVATION_TIME, &|_, _, _| ());
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));

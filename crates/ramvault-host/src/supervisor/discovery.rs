@@ -15,7 +15,7 @@ use std::os::unix::net::{self, UnixDatagram, UnixStream};
 use anyhow::{Context, Result, ensure};
 use ramvault_channel::{ReleaseCertificate, generate_random_bytes};
 use ramvault_codec::compute_digest;
-use ramvault_enclave::control::{create_array_socket_prefix, get_peer_credentials};
+use ramvault_enclave::control::{create_array_socket_prefix, create_count_socket_name, get_peer_credentials};
 use ramvault_protocol::{ArrayId, Release};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, geteuid};
@@ -104,10 +104,20 @@ pub(super) struct PublishedMember {
 }
 
 impl FoundEnclave {
-    /// Omits the members that it could not publish. Anyone can take a name, so the listener's process counts.
+    /// Anyone can take a name, so the listener's process counts.
+    fn has_published_name(&self, name: &str) -> bool {
+        let credentials = connect_socket(name).and_then(get_peer_credentials);
+        credentials.is_ok_and(|credentials| credentials.pid as u32 == self.process.pid)
+    }
+
+    /// Returns whether it says that it has `member_count` members.
+    pub fn has_member_count(&self, member_count: usize) -> bool {
+        self.has_published_name(&create_count_socket_name(&self.socket_name, member_count))
+    }
+
+    /// Omits the members that it could not publish.
     pub fn list_published_members(&self) -> Vec<PublishedMember> {
         let parse_name = |name: &String| {
-            let pid = get_peer_credentials(connect_socket(name).ok()?).ok()?.pid;
             let mut fields = name.strip_prefix(&create_array_socket_prefix(&self.socket_name))?.rsplit('/');
             let array_id = ArrayId(hex::decode(fields.next()?).ok()?.try_into().ok()?);
             let slot = match self.kind {
@@ -115,7 +125,7 @@ impl FoundEnclave {
                 EnclaveKind::Shared => fields.next()?.parse().ok()?,
             };
             let array_index = fields.next().and_then(|field| field.parse().ok());
-            (pid as u32 == self.process.pid).then_some(PublishedMember { array_id, array_index, slot })
+            self.has_published_name(name).then_some(PublishedMember { array_id, array_index, slot })
         };
         self.array_socket_names.iter().filter_map(parse_name).collect()
     }

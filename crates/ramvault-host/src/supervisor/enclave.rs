@@ -72,8 +72,10 @@ struct State {
     /// Absent until its first evidence is sent.
     renewal_time: Option<Instant>,
     is_adopted: bool,
-    /// Whether `members` is known to be complete. The list of a shared enclave needs its first answer.
-    has_all_members: bool,
+    /// False until an adopted shared enclave has listed its members and listeners.
+    has_member_list: bool,
+    /// An adopted enclave had published as many members as it counts.
+    has_published_all_members: bool,
     listeners: listeners::Listeners,
     standing: Standing,
     /// The CPUs to which it was last pinned.
@@ -95,6 +97,10 @@ struct State {
 }
 
 impl State {
+    fn has_all_members(&self) -> bool {
+        self.has_member_list || self.has_published_all_members
+    }
+
     fn iter_live_members(&self) -> impl Iterator<Item = &MemberState> {
         self.members.values().filter(|member| !member.has_ended)
     }
@@ -147,7 +153,7 @@ impl Enclave {
     /// Sends the first requests to a new process.
     pub fn boot(&self, certificate: &ReleaseCertificate, listener: Listener, domain: Option<DomainId>) {
         let mut state = self.state.lock();
-        (state.certificate, state.has_all_members) = (Some(certificate.clone()), true);
+        (state.certificate, state.has_member_list) = (Some(certificate.clone()), true);
         let request = Request::Supervise { socket_name: self.socket_name.clone(), domain };
         self.send_request(&mut state, RequestKind::Boot, &request);
         self.open_first_listener(&mut state, listener);
@@ -157,6 +163,7 @@ impl Enclave {
     /// Takes over an enclave of an earlier host process.
     pub fn adopt(found: FoundEnclave, ip: IpAddr, domain: Option<DomainId>) -> io::Result<Self> {
         let mut published_members = found.list_published_members();
+        let has_published_all_members = found.has_member_count(published_members.len());
         let FoundEnclave { socket_name, kind, label, process, socket, .. } = found;
         let (log, enclave_log) = io::pipe()?;
         let address = SocketAddr::new(ip, label.port);
@@ -171,10 +178,11 @@ impl Enclave {
             EnclaveKind::Dedicated(id) => {
                 let array_id = published_members.pop().map(|member| member.array_id);
                 let index = state.insert_member(MemberState::new_adopted(Some(id), array_id, id.slot));
-                state.has_all_members = true;
+                state.has_member_list = true;
                 enclave.send_status_request(&mut state, index);
             }
             EnclaveKind::Shared => {
+                state.has_published_all_members = has_published_all_members;
                 for PublishedMember { array_id, array_index, slot } in published_members {
                     let id = array_index.map(|array| SlotId { array, slot });
                     state.insert_member(MemberState::new_adopted(id, Some(array_id), slot));
@@ -216,8 +224,9 @@ impl Enclave {
         self.started_at.elapsed()
     }
 
+    /// False while it may have members that this host does not know.
     pub fn has_all_members(&self) -> bool {
-        self.state.lock().has_all_members
+        self.state.lock().has_all_members()
     }
 
     pub fn get_view(&self) -> EnclaveView {
@@ -226,7 +235,7 @@ impl Enclave {
             label: self.label,
             is_shared: self.is_shared(),
             is_closed: state.is_closed,
-            has_answered: state.has_all_members,
+            has_answered: state.has_member_list,
             is_unresponsive: state.is_unresponsive,
             has_primary_address: state.listeners.has_primary_address(),
             has_spare_address: state.listeners.has_spare_address(),
@@ -307,9 +316,9 @@ impl Enclave {
     /// Returns whether `members` is complete by `deadline`.
     pub fn wait_for_member_list(&self, deadline: Instant) -> bool {
         let mut state = self.state.lock();
-        let is_waiting = |state: &mut State| !state.has_all_members && state.exit_cause.is_none();
+        let is_waiting = |state: &mut State| !state.has_member_list && state.exit_cause.is_none();
         self.state_changed.wait_while_until(&mut state, is_waiting, deadline);
-        state.has_all_members
+        state.has_member_list
     }
 
     /// Returns the members that have not ended, with or without a slot.

@@ -95,10 +95,16 @@ impl SlotTable {
         self.has_enclave_capacity().then_some(Site::NewEnclave(EnclaveKind::Shared, listener))
     }
 
-    /// Enclaves whose slots have moved away count until they exit. A volume that is being converted has more anyway.
+    /// Shared enclaves count until they exit, also if their slots have moved away. Dedicated ones that leave do not, or
+    /// a conversion could never start their successors. Nor do those of a volume whose conversion is unfinished.
     fn has_enclave_capacity(&self) -> bool {
-        let shared_count = self.iter_enclaves().filter(|enclave| enclave.is_shared()).count();
-        self.enclave_limit.is_none_or(|limit| shared_count <= limit)
+        let Some(limit) = self.enclave_limit else { return true };
+        let targets =
+            BTreeSet::from_iter(self.slots.values().filter_map(|slot| Some(slot.get_target()?.label)));
+        let is_converted = BTreeSet::from_iter(targets.iter().map(|target| target.port)).len() <= limit;
+        let is_counted =
+            |enclave: &&Arc<Enclave>| enclave.is_shared() || is_converted && targets.contains(&enclave.label);
+        self.iter_enclaves().filter(is_counted).count() <= limit
     }
 
     /// Returns why no member could replace one of `slot` that leaves.

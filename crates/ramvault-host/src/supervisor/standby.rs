@@ -124,8 +124,9 @@ impl Supervisor {
                 if stage != Some(Stage::Voter) {
                     member.request_status();
                 }
-                // An adopted member that has not answered may be a paused voter.
-                stage.unwrap_or(if member.is_adopted() { Stage::Voter } else { Stage::Stalled })
+                // An adopted member that has not answered may be a paused voter, and so may one that is not known.
+                let may_vote = member.is_adopted() || !member.enclave.has_all_members();
+                stage.unwrap_or(if may_vote { Stage::Voter } else { Stage::Stalled })
             });
             let empty_stage = if startable_ids.contains(&slot.id) { Stage::Filling } else { Stage::Stalled };
             let stage = match stages.max().or(array.map(|_| empty_stage))? {

@@ -1,12 +1,18 @@
 //! A local cluster whose daemon a test can stop and start again.
 
 use std::fs;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
+use ramvault_enclave::control::{ControlClient, MemberEntry, create_array_socket_prefix};
 use ramvault_host::{ClusterDirectory, ClusterStatus, LOCAL_HOST_NAME};
+use ramvault_protocol::NodeKey;
 
-use crate::support::{ENCLAVE, Signal, TestCluster, assert_success, create_command, send_signal, wait_until};
+use crate::support::{
+    ENCLAVE, Signal, TIMEOUT, TestCluster, assert_success, create_command, send_signal, wait_until,
+};
 
 const MARKER: &[u8] = b"marker";
 
@@ -92,6 +98,27 @@ impl TestCluster {
         let mut command = self.command("host");
         command.args(["--name", LOCAL_HOST_NAME]);
         command
+    }
+
+    /// Opens a second control connection to the shared enclave of a slot, and returns it with the member's key.
+    pub fn connect_member(&self, array: usize, slot: usize) -> (ControlClient, NodeKey) {
+        let layout = self.cluster().get_layout();
+        let (array, listing) = (&layout.arrays[array], fs::read_to_string("/proc/net/unix").unwrap());
+        let suffix = format!(
+            "/{slot}/{}",
+            String::from_iter(array.genesis.compute_id().0.map(|byte| format!("{byte:02x}")))
+        );
+        let names = Vec::from_iter(listing.lines().filter_map(|line| Some(line.split_once(" @")?.1)));
+        let member_name = names.iter().find(|name| name.ends_with(&suffix)).unwrap();
+        let name =
+            names.iter().find(|name| member_name.starts_with(&create_array_socket_prefix(name))).unwrap();
+        let mut client = ControlClient::new(
+            UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap(),
+        );
+        let members = client.list_members(TIMEOUT).unwrap().members;
+        let has_array =
+            |member: &&MemberEntry| member.array.is_some_and(|(id, _)| id == array.genesis.compute_id());
+        (client, members.iter().find(has_array).unwrap().key)
     }
 
     pub fn start_daemon(&self) -> Daemon {

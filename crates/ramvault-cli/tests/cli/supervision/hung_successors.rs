@@ -5,7 +5,7 @@ use std::fs;
 use super::fixture::{create_distinct_build, is_running};
 use super::silent_members::start_deployment;
 use crate::support::deployment::TestHost;
-use crate::support::{ENCLAVE, Signal, TestCluster, assert_success, send_signal, wait_until};
+use crate::support::{ENCLAVE, LITERAL, Signal, TestCluster, assert_success, send_signal, wait_until};
 
 const SLOW_OPTIONS: [&str; 3] = ["--standbys=0", "--grace-seconds=1", "--refill-seconds=10"];
 
@@ -61,9 +61,10 @@ fn a_member_that_crashes_beside_the_hung_successor_of_a_reverted_upgrade_is_rest
     cluster.assert_marker();
 }
 
+/// A host has no address for a third shared enclave of one port.
 #[test]
 fn the_slot_of_a_hung_member_heals_although_its_first_successor_hangs_too() {
-    let (cluster, hosts) = start_deployment(5, &SLOW_OPTIONS);
+    let (cluster, hosts) = start_deployment(5, &[&SLOW_OPTIONS[..], &[LITERAL]].concat());
     let member_pid = cluster.get_pid(0, 0);
     send_signal(member_pid, Signal::STOP);
     let successor_pid = pause_successor(&hosts[0]);

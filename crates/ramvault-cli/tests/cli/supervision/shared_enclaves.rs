@@ -1,11 +1,9 @@
 //! A host supervises an enclave's process and its members separately.
 
 use std::collections::BTreeSet;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixStream};
 use std::time::Duration;
 
-use ramvault_enclave::control::{ControlClient, Request};
+use ramvault_enclave::control::Request;
 use ramvault_host::{ClusterStatus, SlotStatus};
 
 use super::fixture::is_running;
@@ -32,23 +30,9 @@ fn count_log_lines(cluster: &TestCluster, message: &str) -> usize {
     std::fs::read_to_string(cluster.get_host_path().join("host.log")).unwrap().matches(message).count()
 }
 
-/// Opens a second control connection to the enclave of `slot`.
-fn connect_enclave(cluster: &TestCluster, slot: usize) -> ControlClient {
-    let fields = format!("/-/-/1/{}/", cluster.cluster().get_layout().arrays[0].members[slot].address.port());
-    let listing = std::fs::read_to_string("/proc/net/unix").unwrap();
-    let name =
-        listing.lines().filter_map(|line| Some(line.split_once(" @")?.1)).find(|name| name.contains(&fields));
-    ControlClient::new(
-        UnixStream::connect_addr(&SocketAddr::from_abstract_name(name.unwrap()).unwrap()).unwrap(),
-    )
-}
-
 /// Ends array 1's member of `slot`, and returns once its enclave has wiped it.
 fn end_member(cluster: &TestCluster, slot: usize) {
-    let array_id = cluster.cluster().get_layout().arrays[1].genesis.compute_id();
-    let mut client = connect_enclave(cluster, slot);
-    let members = client.list_members(TIMEOUT).unwrap().members;
-    let key = members.iter().find(|member| member.array.is_some_and(|(id, _)| id == array_id)).unwrap().key;
+    let (mut client, key) = cluster.connect_member(1, slot);
     client.call(&Request::EndMember(key), TIMEOUT).unwrap();
     wait_until("the member is wiped", || {
         client.list_members(TIMEOUT).unwrap().members.iter().all(|member| member.key != key)

@@ -57,7 +57,9 @@ fn write_stable_sector(cluster: &TestCluster) {
 /// With three members down, no candidate can then finish.
 fn corrupt_stable_sector(cluster: &TestCluster) {
     let geometry = cluster.cluster().get_layout().arrays[0].genesis.geometry;
-    let memory = EnclaveMemory::open(list_pids(cluster, "h1")[0], geometry).unwrap();
+    let (mut client, key) = cluster.connect_member(0, list_slots(cluster, "h1")[0]);
+    let table_address = client.get_member_status(key, TIMEOUT).unwrap().table_address;
+    let memory = EnclaveMemory::open_table(list_pids(cluster, "h1")[0], geometry, table_address).unwrap();
     let mut cell = memory.read_cell(SectorIndex(8)).unwrap();
     cell[100] ^= 1;
     memory.write_cell(SectorIndex(8), &cell).unwrap();
@@ -237,7 +239,7 @@ fn declare_dead_refuses_to_complete_the_loss_of_a_cache_array() {
 
 #[test]
 fn a_dead_hosts_slots_can_be_moved_and_declared_dead_beside_a_damaged_sector() {
-    let (cluster, mut hosts) = start_deployment(6, &["--standbys=0", LITERAL]);
+    let (cluster, mut hosts) = start_deployment(6, &["--standbys=0"]);
     write_stable_sector(&cluster);
     let slots = Vec::from_iter(list_slots(&cluster, "h0").iter().map(usize::to_string)).join(",");
     hosts[0].kill();

@@ -253,7 +253,15 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
-        self.run(&["down", "--yes", "--force"]);
+        if !self.run(&["down", "--yes", "--force"]).status.success() {
+            // It refuses while a shared enclave is paused.
+            let pids =
+                self.cluster.directory().find_enclaves(ramvault_host::LOCAL_HOST_NAME).unwrap_or_default();
+            for pid in pids.into_iter().filter_map(|pid| Pid::from_raw(pid as i32)) {
+                kill_process(pid, Signal::CONT).ok();
+            }
+            self.run(&["down", "--yes", "--force"]);
+        }
     }
 }
 

@@ -60,7 +60,7 @@ impl Enclave {
             (_, Response::Members(list)) => {
                 state.enclave_key = Some(list.enclave_key);
                 self.send_due_evidence(state, platform_key);
-                if !state.has_all_members {
+                if !state.has_member_list {
                     self.adopt_members(state, list);
                 }
             }
@@ -92,7 +92,7 @@ impl Enclave {
 
     /// Replaces what an adopted shared enclave has published by its own `list`.
     fn adopt_members(&self, state: &mut State, list: MemberList) {
-        (state.has_all_members, state.has_news) = (true, true);
+        (state.has_member_list, state.has_news) = (true, true);
         list.listen_addresses
             .iter()
             .for_each(|address| state.listeners.record_address(address, self.label.port));

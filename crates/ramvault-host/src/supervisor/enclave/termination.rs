@@ -57,7 +57,7 @@ impl Enclave {
             return;
         }
         let proof = combine_proofs(state.iter_live_members().map(MemberState::get_proof));
-        let is_dispensable = match proof.filter(|_| state.has_all_members) {
+        let is_dispensable = match proof.filter(|_| state.has_all_members()) {
             Some(Proof::Final) => true,
             Some(Proof::NoMemberAfter(time)) => state.is_unresponsive && self.abort_if_silent(state, time),
             None => false,
@@ -109,7 +109,7 @@ impl Enclave {
     pub(in crate::supervisor) fn request_exit_if_empty(&self) {
         let mut state = self.state.lock();
         if self.is_shared()
-            && state.has_all_members
+            && state.has_member_list
             && !state.is_closed
             && state.iter_live_members().count() == 0
         {

@@ -45,7 +45,7 @@ impl Fixture {
     fn create_hung(kind: EnclaveKind, member_count: u8) -> (Self, Vec<HostedMember>) {
         let fixture = Self::new(kind);
         let mut state = fixture.enclave.state.lock();
-        (state.is_adopted, state.has_all_members) = (true, true);
+        (state.is_adopted, state.has_member_list) = (true, true);
         for index in 0..member_count {
             let mut member = MemberState::new_adopted(Some(ID), None, 0);
             member.key = Some(NodeKey([index; 32]));
@@ -129,7 +129,7 @@ fn a_hung_enclave_has_an_abort_queued_before_it_is_killed() {
 fn a_shared_enclave_is_killed_only_if_every_member_has_a_proof() {
     let is_killed = |proof_count, has_all_members| {
         let (fixture, members) = Fixture::create_hung(EnclaveKind::Shared, 3);
-        fixture.enclave.state.lock().has_all_members = has_all_members;
+        fixture.enclave.state.lock().has_member_list = has_all_members;
         members[0].end_with_proof(Proof::Final, "it was replaced");
         members[1..proof_count].iter().for_each(|member| list_as_hung(member).kill_if_unresponsive());
         fixture.enclave.check_responsiveness(Duration::ZERO);
