@@ -10,6 +10,6 @@ where the previous message of the same iteration had left part of a shard. The s
 **Wrong guesses.** That the shared session's send buffers kept the shard, or that a thread which the lane starts had inherited it in its registers.
 
 **Fix.** An enclave's transport frees its event queues whenever they are empty, and so does a member with its outbox, whose entries would outlast `wait_erased` in the same way. The allocator wipes them.
-A lane also wipes its stack before the transport creates a link.
+A lane also wipes its stack before the transport creates a link. The scan passes since, but the fix was not tried in the one build that failed it.
 
 **Limit.** Rust defines no value for unused bytes, so any long-lived struct can copy a few from the stack. Only the scans show that none does in a given build. The bytes are ciphertext.
