@@ -97,7 +97,7 @@ pub(super) struct SlotState {
     pub start_time: Instant,
     pub start_count: u64,
     pub dead_members: DeadMembers,
-    /// Set only by fault tests, until the next target: as on a hostile host, its members replace any silent member.
+    /// Set only by fault tests, until the next target or exit: as on a hostile host, its member replaces any silent member.
     pub omits_dead_members: bool,
     /// Consecutive crashes, and the cause of the last.
     crash_count: u32,

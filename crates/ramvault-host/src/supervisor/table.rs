@@ -111,6 +111,7 @@ impl SlotTable {
         member.get_key().into_iter().for_each(|key| slot.dead_members.record_exit(key));
         let Some(index) = slot.members.iter().position(|other| other == member) else { return };
         slot.members.remove(index);
+        slot.omits_dead_members = false;
         if !is_planned {
             slot.handle_failure(member, status);
         }

@@ -55,6 +55,13 @@ fn losses_that_leave_a_majority_cause_no_violation() {
 }
 
 #[test]
+fn the_cache_array_recovers_by_itself_in_slots_whose_members_were_once_hidden() {
+    let (_guard, directory) = (lock_cluster(), tempfile::tempdir().unwrap());
+    let arguments = "--faults cache-loss,hidden-members --seconds 30 --rate 300 --sectors 1024 --json";
+    parse_summary(&run_command(directory.path(), arguments));
+}
+
+#[test]
 fn a_second_exit_in_a_killed_slot_is_a_violation() {
     let fixture = Fixture::start(&create_options(64));
     let report = fixture.record_under_load(50, || {
