@@ -32,14 +32,19 @@ Now the enclave also publishes the number of its members, and withdraws it durin
 
 Each step of a replacement is derived from the listeners that the enclave reports, so there is no file, and a restarted daemon continues.
 
-**Wrong guess: that the builds say which of a port's two enclaves remains.** Two cases keep both forever, and with them the spare address:
+**Wrong guess: that the builds say which of a port's two enclaves remains.** Three cases keep both forever, and with them the spare address:
 
 - A hung enclave resumes after some of its members were replaced. Both have the layout's build, and each has voters.
+- The successor hangs after some members have swapped. Its voters need replacements before it may be killed, and only the old enclave can run them.
 - An upgrade stops midway, and the next one names a third build. Neither has it, and a third enclave would be the machine's fifth.
 
-In both, one enclave is *retained*, and the other's members hand over to it with the usual margin. The one at the primary address wins, because its build is known to work. Stopping the voters first would be shorter, and would give up redundancy.
+In each, one enclave is *retained*, and the other's members hand over to it with the usual margin. The one at the primary address wins, because its build is known to work. Stopping the voters first would be shorter, and would give up redundancy.
 
 A member is asked to leave only while its successor has a site. Otherwise a member that stops first could wait for the whole upgrade of another enclave. For the same reason a slot without a site gets none of the successors' memory, which would deadlock the port that has the spare address.
+
+A run of 160 s upgraded 32 homes and the cache array under 1,000 updates/s, through 9 builds. Meanwhile it killed the daemon 10 times, the command 13 times, an old enclave 7 times and a successor 3 times. No call failed, and all 100,000 sectors verified.
+
+**Open:** if both enclaves of a port hang, neither has a proof ([bug](bugs/two-hung-shared-enclaves.md)).
 
 ## The restart of three enclaves
 

@@ -23,7 +23,7 @@ pub(super) fn may_kill_after_swap(member: &HostedMember, successor: &HostedMembe
         && (member.get_join_segment().zip(successor.get_join_segment())).is_none_or(|(own, other)| own < other)
 }
 
-/// A member of an unresponsive enclave that is asked to leave, or that keeps its port from a successor.
+/// A member of an unresponsive enclave that is asked to leave, keeps its port from a successor, or shares its enclave.
 pub(crate) struct HungEnclave {
     pub id: SlotId,
     pub array_id: ArrayId,
@@ -101,7 +101,11 @@ impl Supervisor {
     pub(crate) fn list_hung_enclaves(&self) -> Vec<HungEnclave> {
         let table = self.shared.table.lock();
         let describe_member = |slot: &SlotState, member: &HostedMember| {
-            let is_obstacle = || slot.members.len() > 1 || table.get_pending_leave(slot, member).is_some();
+            let is_obstacle = || {
+                member.enclave.is_shared()
+                    || slot.members.len() > 1
+                    || table.get_pending_leave(slot, member).is_some()
+            };
             let array_id = member.get_array_id().filter(|_| member.is_unresponsive() && is_obstacle())?;
             Some(HungEnclave::new(slot.id, member, array_id))
         };

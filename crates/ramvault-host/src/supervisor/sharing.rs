@@ -75,7 +75,7 @@ pub(super) fn choose_placement(enclaves: &[EnclaveView], target: EnclaveLabel) -
 }
 
 /// Returns the index of the enclave that takes the other one's members, if `targets` would keep both forever: a hung
-/// enclave has resumed beside its successor, or a layout has named a third build during an upgrade.
+/// enclave has resumed beside its successor, a successor hangs, or a layout has named a third build during an upgrade.
 pub(super) fn choose_retained_enclave(
     enclaves: &[EnclaveView],
     targets: &BTreeSet<EnclaveLabel>,
@@ -88,9 +88,11 @@ pub(super) fn choose_retained_enclave(
         && (first.label == second.label || !is_target(first) || !is_target(second));
     let candidates =
         enclaves.iter().enumerate().filter(|(_, enclave)| enclave.is_shared && enclave.is_responsive());
-    let (index, _) =
+    let (index, retained) =
         candidates.max_by_key(|(_, enclave)| (is_target(enclave), !enclave.has_spare_address))?;
-    (is_duplicate || needs_third_enclave).then_some(index)
+    let has_hung_successor =
+        !is_target(retained) && enclaves.iter().any(|other| other.is_unresponsive && is_target(other));
+    (is_duplicate || has_hung_successor || needs_third_enclave).then_some(index)
 }
 
 /// A port whose next enclave needs the spare address.
@@ -166,6 +168,8 @@ mod tests {
         );
         assert_eq!([choose([new, old], &[3]), choose([new, hung], &[3])], [Some(1), Some(0)]);
         assert_eq!(choose([new, old], &[2, 3]), Some(0));
+        let hung_successor = EnclaveView { is_unresponsive: true, ..new };
+        assert_eq!([choose([hung_successor, old], &[2]), choose([new, hung], &[2])], [Some(1), None]);
         assert_eq!(
             [old, hung, dedicated].map(|other| choose([duplicate, other], &[1])),
             [Some(1), None, Some(0)]

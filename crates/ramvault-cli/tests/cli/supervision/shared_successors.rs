@@ -15,7 +15,9 @@ use ramvault_protocol::MemberConfig;
 use super::fixture::is_running;
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::updates::UpdateLoad;
-use crate::support::{ENCLAVE, Signal, TestCluster, assert_success, send_signal, wait_until};
+use crate::support::{
+    ENCLAVE, Signal, TestCluster, assert_success, send_signal, wait_until, wait_with_timeout,
+};
 
 const HOME_SECTOR_COUNT: u32 = 1000;
 const CACHE: usize = 2;
@@ -185,6 +187,28 @@ fn a_successor_that_dies_midway_starts_again_while_the_old_members_vote() {
     });
     assert!(![old_pid, new_pid].contains(&fixture.wait_for_one_enclave(2)));
     fixture.verify_counters();
+}
+
+#[test]
+fn a_successor_that_hangs_midway_loses_its_voters_to_the_old_enclave_and_starts_again() {
+    let mut fixture = Fixture::start(8);
+    let (old_pid, new_pid) = fixture.upgrade_midway();
+    send_signal(new_pid, Signal::STOP);
+    assert!(![old_pid, new_pid].contains(&fixture.wait_for_one_enclave(2)));
+    assert!(!is_running(new_pid));
+    fixture.verify_counters();
+}
+
+#[test]
+#[should_panic(expected = "timed out waiting until one of the hung enclaves is killed")]
+fn a_hung_shared_enclave_is_replaced_although_its_successor_hangs_too() {
+    let fixture = Fixture::start(60);
+    let (hung_pid, new_pid) = pause_enclave(&fixture);
+    send_signal(new_pid, Signal::STOP);
+    // With a grace period of 1 s, an enclave counts as hung after 12 s.
+    wait_with_timeout("one of the hung enclaves is killed", Duration::from_secs(30), || {
+        !is_running(hung_pid) || !is_running(new_pid)
+    });
 }
 
 #[test]
