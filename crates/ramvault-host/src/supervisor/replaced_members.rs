@@ -24,7 +24,7 @@ pub(super) fn may_kill_after_swap(member: &HostedMember, successor: &HostedMembe
 }
 
 /// A member of an unresponsive enclave that is asked to leave, keeps its port from a successor, or shares its enclave.
-pub(crate) struct HungEnclave {
+pub(crate) struct HungMember {
     pub id: SlotId,
     pub array_id: ArrayId,
     /// That of its last status. Without one, it may have joined since.
@@ -34,7 +34,7 @@ pub(crate) struct HungEnclave {
     member: HostedMember,
 }
 
-impl HungEnclave {
+impl HungMember {
     pub(super) fn new(id: SlotId, member: &HostedMember, array_id: ArrayId) -> Self {
         let join_segment = member.get_join_segment();
         Self { id, array_id, join_segment, listed_at: Instant::now(), member: member.clone() }
@@ -42,7 +42,7 @@ impl HungEnclave {
 
     /// Call it once the slot's voter has shown that no record lists this member. Its enclave is killed once that
     /// holds for all its members.
-    pub fn kill_if_unresponsive(&self) {
+    pub fn end_if_unresponsive(&self) {
         if self.member.is_unresponsive() {
             let cause = "it does not answer, and another member is the slot's voter";
             self.member.end_with_proof(create_proof(self.join_segment, self.listed_at), cause);
@@ -98,7 +98,7 @@ impl Supervisor {
         table.slots.values().filter(is_outdated).map(|slot| slot.id.array).collect()
     }
 
-    pub(crate) fn list_hung_enclaves(&self) -> Vec<HungEnclave> {
+    pub(crate) fn list_hung_members(&self) -> Vec<HungMember> {
         let table = self.shared.table.lock();
         let describe_member = |slot: &SlotState, member: &HostedMember| {
             let is_obstacle = || {
@@ -107,7 +107,7 @@ impl Supervisor {
                     || table.get_pending_leave(slot, member).is_some()
             };
             let array_id = member.get_array_id().filter(|_| member.is_unresponsive() && is_obstacle())?;
-            Some(HungEnclave::new(slot.id, member, array_id))
+            Some(HungMember::new(slot.id, member, array_id))
         };
         let members =
             table.slots.values().flat_map(|slot| slot.members.iter().map(move |member| (slot, member)));
@@ -115,7 +115,7 @@ impl Supervisor {
     }
 
     /// A record with `min_release` lists no member of an older release, and its members refuse their sessions.
-    pub(crate) fn kill_retired_enclaves(&self, array_id: ArrayId, min_release: Release) {
+    pub(crate) fn end_retired_members(&self, array_id: ArrayId, min_release: Release) {
         for member in self.shared.table.lock().slots.values().flat_map(|slot| &slot.members) {
             if member.read_last_status(|status| status.array_id == array_id && status.release < min_release)
                 == Some(true)

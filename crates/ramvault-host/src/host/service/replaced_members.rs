@@ -55,23 +55,23 @@ impl Reports {
 impl Service {
     /// Asks no host unless an enclave here is hung, or is one that `layout` no longer describes.
     pub(super) fn end_replaced_members(&self, layout: &Layout) {
-        let hung_enclaves = self.supervisor.list_hung_enclaves();
+        let hung_members = self.supervisor.list_hung_members();
         let outdated_indexes = self.supervisor.list_outdated_arrays().into_iter();
         let outdated_arrays =
             Vec::from_iter(outdated_indexes.filter_map(|index| Some((index, layout.arrays.get(index)?))));
-        if hung_enclaves.is_empty() && outdated_arrays.is_empty() {
+        if hung_members.is_empty() && outdated_arrays.is_empty() {
             return;
         }
         let hosts = BTreeSet::from_iter(outdated_arrays.iter().flat_map(|(_, array)| array.iter_hosts()));
         // Any host may run the voter that has replaced a hung enclave.
-        let reports = self.collect_activity_reports(|host| !hung_enclaves.is_empty() || hosts.contains(host));
+        let reports = self.collect_activity_reports(|host| !hung_members.is_empty() || hosts.contains(host));
         for (index, array) in outdated_arrays {
             if let Some(min_release) = reports.find_min_release(index, array) {
-                self.supervisor.kill_retired_enclaves(array.genesis.compute_id(), min_release);
+                self.supervisor.end_retired_members(array.genesis.compute_id(), min_release);
             }
         }
         let statuses = LazyCell::new(|| self.collect_member_statuses());
-        for hung in hung_enclaves {
+        for hung in hung_members {
             let array = layout.arrays.get(hung.id.array);
             let Some(array) = array.filter(|array| array.genesis.compute_id() == hung.array_id) else {
                 continue;
@@ -83,7 +83,7 @@ impl Service {
                 }),
             };
             if is_replaced {
-                hung.kill_if_unresponsive();
+                hung.end_if_unresponsive();
             }
         }
     }

@@ -11,7 +11,7 @@ use rustix::process::Pid;
 
 use super::termination::MAX_DEDICATED_BATCH_REQUESTS;
 use super::*;
-use crate::supervisor::replaced_members::HungEnclave;
+use crate::supervisor::replaced_members::HungMember;
 
 const ID: SlotId = SlotId { array: 0, slot: 0 };
 
@@ -69,8 +69,8 @@ impl Fixture {
     }
 }
 
-fn list_as_hung(member: &HostedMember) -> HungEnclave {
-    HungEnclave::new(ID, member, ArrayId(Default::default()))
+fn list_as_hung(member: &HostedMember) -> HungMember {
+    HungMember::new(ID, member, ArrayId(Default::default()))
 }
 
 #[test]
@@ -92,7 +92,7 @@ fn is_killed_after(change: impl FnOnce(&HostedMember, &UnixStream)) -> bool {
     let (fixture, members) = Fixture::create_hung(EnclaveKind::Dedicated(ID), 1);
     let hung = list_as_hung(&members[0]);
     change(&members[0], &fixture.socket);
-    hung.kill_if_unresponsive();
+    hung.end_if_unresponsive();
     fixture.was_killed()
 }
 
@@ -115,7 +115,7 @@ fn a_hung_enclave_is_not_killed_if_its_next_batch_would_omit_the_abort() {
 #[test]
 fn a_hung_enclave_has_an_abort_queued_before_it_is_killed() {
     let (fixture, members) = Fixture::create_hung(EnclaveKind::Dedicated(ID), 1);
-    list_as_hung(&members[0]).kill_if_unresponsive();
+    list_as_hung(&members[0]).end_if_unresponsive();
     let lines = BufReader::new(&fixture.socket).lines().take(2);
     let requests: Vec<Request> = lines.map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
     assert!(
@@ -131,7 +131,7 @@ fn a_shared_enclave_is_killed_only_if_every_member_has_a_proof() {
         let (fixture, members) = Fixture::create_hung(EnclaveKind::Shared, 3);
         fixture.enclave.state.lock().has_member_list = has_all_members;
         members[0].end_with_proof(Proof::Final, "it was replaced");
-        members[1..proof_count].iter().for_each(|member| list_as_hung(member).kill_if_unresponsive());
+        members[1..proof_count].iter().for_each(|member| list_as_hung(member).end_if_unresponsive());
         fixture.enclave.check_responsiveness(Duration::ZERO);
         fixture.was_killed()
     };
@@ -142,11 +142,11 @@ fn a_shared_enclave_is_killed_only_if_every_member_has_a_proof() {
 #[test]
 fn a_candidates_proof_expires_when_its_shared_enclave_answers() {
     let (fixture, members) = Fixture::create_hung(EnclaveKind::Shared, 2);
-    list_as_hung(&members[0]).kill_if_unresponsive();
+    list_as_hung(&members[0]).end_if_unresponsive();
     fixture.send_response(&Response::Done);
     members[1].request_status();
     fixture.enclave.check_responsiveness(Duration::ZERO);
-    list_as_hung(&members[1]).kill_if_unresponsive();
+    list_as_hung(&members[1]).end_if_unresponsive();
     assert!(!fixture.was_killed());
 }
 
