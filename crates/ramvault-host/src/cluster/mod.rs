@@ -24,6 +24,7 @@ mod rotate;
 mod rounds;
 mod spare_addresses;
 mod standbys;
+mod targets;
 mod unlisted_hosts;
 mod upgrade;
 
@@ -40,9 +41,10 @@ use parking_lot::Mutex;
 use ramvault::{Addresses, Credential};
 pub use rebalance::RebalanceOptions;
 pub use recover::{ArrayRecovery, DeadMember, RecoveryPlan};
-pub use relocate::{MoveOptions, PlannedMove};
+pub use relocate::MoveOptions;
 pub use rotate::RotationReport;
 pub use standbys::StandbyOptions;
+pub use targets::PlannedMove;
 pub use upgrade::UpgradeOptions;
 
 use crate::files::save_json_with_checksum;

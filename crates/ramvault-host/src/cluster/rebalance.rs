@@ -7,8 +7,8 @@ use anyhow::Result;
 use ramvault_protocol::MemoryPlan;
 
 use super::capacity::{compute_member_bytes, describe_target, sum_member_bytes};
-use super::relocate::{PlannedMove, Target};
 use super::rounds::{Destination, check_slot_hosts};
+use super::targets::{PlannedMove, Target};
 use super::{Cluster, Progress};
 use crate::placement::{PlacedEnclave, plan_rebalance};
 use crate::{ClusterStatus, Layout, SlotId};
