@@ -62,9 +62,29 @@ Commits and reads never shared a connection with refill, because they come from 
 A member concludes that a refill reply was lost when the answer to a later, empty `Fetch` arrives first. So all `FetchReply`s take the bulk session, not only the large ones. I had planned to choose by size.
 A session with one channel gets no bulk session, so the literal layout keeps its 5,000 connections.
 
+## Measurements
+
+Commit 3a6cf074 against 0.3.0, on an idle 32-vCPU machine, with 1 million sectors, in alternating runs. That commit also has the new signer and enclave loops, so no row is the transport's gain alone.
+
+| measure | 0.3.0 | dedicated enclaves | shared enclaves |
+|---|---|---|---|
+| p99 at 20,000 updates/s, ms | 12.4, 10.9, 11.4 | 5.8, 6.5, 5.2 | 4.6, 4.8, 5.2 |
+| the enclaves' cores | 5.1, 5.0, 5.0 | 4.8, 5.3, 4.8 | 3.8, 4.0, 4.0 |
+| the signer's cores | 3.9, 3.8, 3.7 | 5.3, 5.8, 5.3 | 5.4, 5.8, 5.6 |
+| peak, thousand updates/s | 164, 177, 188 | 169, 153, 166 | 206, 201, 197 |
+| attach to first commit, median of 5, ms | 212, 203, 218 | 212, 201, 199 | 205, 180, 218 |
+| seconds for which the vCPUs waited for the host, per run of a commit | 6.1, 1.6, 1.5 | 5.4, 17.3, 7.0 for both | |
+
+Both targets are missed: 2 cores and 50 ms. The dedicated layout's peak is about 6% below 0.3.0's, with overlapping ranges.
+
+- **CPU.** In a profile of the shared enclaves on a busy machine, the kernel had 48%, and `finish_task_switch` alone 20%. No function of the transport had more than 0.7%. So fewer wakeups would help, and a faster transport would not.
+- **Attach.** With shared enclaves on a busy machine it took 37 ms for 30,000 sectors (median of 7), 62 and 84 ms for 300,000, and 101 to 155 ms for 1 million. The number of sessions is the same in all three.
+  So most of the time is work that grows with the volume, probably the scan of the cache array's lines. I did not time that scan.
+
 ## Wrong guesses
 
 - **That a further round trip would not show.** With `OPEN` and `ACCEPT` after the handshake, the median attach to 845 dedicated enclaves took 154 ms against 139 ms for 0.3.0 (7 runs each, on a busy machine).
   The listener now sends its own `OPEN` behind the `Welcome`, which the rule for simultaneous opens already handled.
+- **That the handshakes were most of an attach.** With 1 million sectors, about 120 sessions in place of 845 changed it by less than the noise.
 - **That the dialer should refuse first.** Another volume has another platform key, so a signer with the wrong addresses reported `InvalidQuote` instead of `WrongArray`. The listener now refuses a client that none of its arrays admits.
 - **That a link's index shows its age.** Indexes are now reused late, and a mutation of the eviction rule survived until links got a serial number.
