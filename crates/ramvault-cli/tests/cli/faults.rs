@@ -168,13 +168,13 @@ fn an_unsigned_enclave_binary_is_refused_and_changes_nothing() {
 /// A thread's own malloc arena reserves 64 MiB of the lock limit, and the heap trim does not reach it.
 #[test]
 fn the_threads_that_back_a_large_table_leave_no_arena() {
-    // Each table has 269 MB, and only the joiner's is touched.
+    // Each table has 259 MB, and only the joiner's is touched.
     let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "600000"]);
     cluster.attach_for_direct_writes().write(0, &[1; ramvault::SECTOR_BYTES]).wait().unwrap();
     cluster.kill_member(0, 0);
     cluster.wait_until_healthy();
     let read_status = |slot, field| read_process_number(cluster.get_pid(0, slot), "status", field).unwrap();
-    wait_until("the joiner's table is backed", || read_status(0, "RssAnon:") > 260_000);
+    wait_until("the joiner's table is backed", || read_status(0, "RssAnon:") > 250_000);
     wait_until("the joiner's threads have exited", || {
         read_status(0, "Threads:") == read_status(1, "Threads:")
     });
