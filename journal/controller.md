@@ -35,7 +35,8 @@ The options below were argued, not measured.
 | 2 of 30,000 | The model gave a slot the address of a standby that a host with an older layout had just filled. It now waits for that enclave |
 | 1 of 30,000 | Real, and open: in a 4+1 array, a voter on a dropped standby filled the domain of a slot that was down, and could not hand over without that slot. With 10+3 it takes three such slots. The oracle exempts it, and the README lists it |
 
-No change of the controller or the agent made a live voter end, forged orders included, because the arrays refuse. So the mutation for that oracle changes the supervisor's model.
+After those changes, seeds 0 to 14,999 passed, in 371 s on 3 threads. No million has been run.
+No forged order and no mutation of the controller or the agent made a live voter end, because the arrays refuse. So the mutation for that oracle changes the supervisor's model.
 
 ## Measurements
 
@@ -52,6 +53,17 @@ No change of the controller or the agent made a live voter end, forged orders in
 
 A starting daemon asked all hosts, so starting all grew with the square. It now asks 32.
 What remains of a move is mostly outside the publication: each vote carries one or two whole layouts, and the command polls `status`, whose hosts probe 15,000 addresses. `create` opens 200,000 connections.
+
+With shared enclaves, also one run each:
+
+| hosts | measure | result | target on 1,000 hosts |
+|---|---|---|---|
+| 500 | Idle, cores per daemon | 0.0044, and 0.06 on a controller | 0.005 |
+| 500 | `status` | 0.3 s | 2 s |
+| 500 | `create` | 33 s and 5.1 GB | 30 s, missed |
+| 300 | Moving one host's slots | 9 s and 553 MB | 5 s and 50 MB, missed |
+
+That move takes four generations, and reserves new standbys on 141 hosts. Each acceptor receives 14 MB, and most other hosts 1 MB. It was 926 MB while a stale `status` made one generation go out whole.
 
 On 13 hosts, one daemon's anonymous memory under 800 scrapes:
 

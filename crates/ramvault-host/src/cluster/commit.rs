@@ -95,10 +95,10 @@ impl Cluster {
             .hosts
             .iter()
             .filter(|host| host.error.is_none() && host.layout_generation < Some(layout.generation));
-        // Another release may serialize the layout differently.
+        // Another release may serialize the layout differently. `status` may predate `base`, so its generation tells
+        // nothing here.
         let takes_change = |host: &HostStatus| {
-            host.layout_generation == Some(base.generation)
-                && host.version.as_deref() == Some(env!("CARGO_PKG_VERSION"))
+            host.layout_generation.is_some() && host.version.as_deref() == Some(env!("CARGO_PKG_VERSION"))
         };
         let receivers = BTreeMap::from_iter(lagging.map(|host| (host.name.clone(), takes_change(host))));
         let clients = self.hosts.create_clients(|host| receivers.contains_key(&host.name));
