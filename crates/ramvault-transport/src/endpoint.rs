@@ -57,6 +57,8 @@ pub struct EndpointState {
     own_slot: Option<Slot>,
     /// See `set_incumbent_address`.
     incumbent_address: Option<Address>,
+    /// A channel that was opening at the change has announced the previous `advertised_address`.
+    has_changed_address: bool,
     /// The open channels, oldest first.
     routes: Vec<Route>,
     /// The clients whose last session ended in silence, oldest first.
@@ -83,6 +85,7 @@ impl EndpointState {
             id,
             own_slot,
             incumbent_address: None,
+            has_changed_address: false,
             routes: Vec::new(),
             timed_out_clients: VecDeque::new(),
             dialers,
@@ -232,6 +235,7 @@ impl EndpointMut<'_> {
     pub fn set_advertised_address(&mut self, address: Address) {
         if let Some(member) = &mut self.get_admission_mut().member {
             member.advertised_address = address;
+            self.state.has_changed_address = true;
             self.send_hints_to(|_| true);
         }
     }

@@ -183,6 +183,9 @@ impl EndpointMut<'_> {
             });
             self.get_admission_mut().counters.handshake_count += 1;
             self.state.timed_out_clients.retain(|client| *client != key);
+            if self.state.has_changed_address {
+                self.send_hints_to(|route| route.channel == channel);
+            }
             if let Some(slot) = slot {
                 self.push_event(EndpointEvent::Connected(slot));
                 // Clients need every member's address, and a candidate the incumbent's.

@@ -226,6 +226,25 @@ fn peers_learn_a_new_advertised_address() {
 }
 
 #[test]
+fn peers_learn_an_address_that_changes_while_their_channels_open() {
+    for iteration_count in 0..12 {
+        let (mut network, listener) = (Network::start(), bind_loopback());
+        let (old_address, new_address) =
+            (listener.get_address().clone(), bind_loopback().get_address().clone());
+        let (member, addresses) = (network.keys.create_member(Slot(0), 1), network.addresses.clone());
+        let (now, incumbent) = (network.get_time(), network.get_node(0));
+        incumbent.transport.remove_endpoint(now, incumbent.id);
+        let successor = network.add_node(member, Some((listener, old_address)), addresses);
+        let mut remaining_counts = 0..iteration_count;
+        network.wait_until(|_| remaining_counts.next().is_none());
+        network.get_node(successor).get_endpoint().set_advertised_address(new_address.clone());
+        network.wait_until(|network| {
+            network.get_node(1).get_endpoint().get_status().slots[0].address == Some(new_address.clone())
+        });
+    }
+}
+
+#[test]
 fn the_threads_of_a_client_keep_a_session_each() {
     let mut network = Network::start();
     let (array, node) = (network.add_array(), LocalNode::client(&network.keys.credential_key));
