@@ -2,6 +2,7 @@
 //!
 //! `RAMVAULT_VOLUME_SEEDS=1000000` runs a longer sweep.
 
+use std::collections::BTreeSet;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -31,6 +32,8 @@ struct Schedule {
     live_signers: Vec<usize>,
     /// An array that currently executes and delivers nothing.
     stalled_array: Option<usize>,
+    /// Each array and index that has ever been corrupt, or has lost its body.
+    damaged_cells: BTreeSet<(usize, u32)>,
 }
 
 impl Schedule {
@@ -60,7 +63,7 @@ impl Schedule {
         let line_count = random.random_range(1..8);
         let mut world = World::new(random.random_range(2..8), random.random_range(1..4), line_count, config);
         let live_signers = vec![world.start_signer()];
-        Self { world, random, has_faults, has_losses: false, live_signers, stalled_array: None }
+        Self { world, random, has_faults, has_losses: false, live_signers, stalled_array: None, damaged_cells: BTreeSet::new() }
     }
 
     fn run_step(&mut self) {
@@ -77,6 +80,7 @@ impl Schedule {
             }
             165..180 if self.has_faults => self.inject_fault(signer),
             180..186 if self.has_losses => self.inject_loss(signer),
+            186 if self.has_faults => self.world.signers[signer].state.stop_keeping_volume(),
             _ => self.step_connection(signer),
         }
     }
@@ -127,6 +131,7 @@ impl Schedule {
                 let ModelArray { read_fault, body_fault, .. } = &mut self.world.arrays[array];
                 let fault = if self.random.random_bool(0.5) { read_fault } else { body_fault };
                 *fault = Some((index, *errors.choose(&mut self.random).unwrap()));
+                self.damaged_cells.extend((*fault == Some((index, ReadError::Corrupt))).then_some((array, index)));
             }
             _ => {
                 self.world.arrays[array].clear_faults();
@@ -146,6 +151,7 @@ impl Schedule {
             }
             1 => self.world.deliver_event(signer, array, ArrayEvent::Availability(Err(*UNAVAILABILITY))),
             _ => {
+                self.damaged_cells.extend(indexes.iter().map(|&index| (array, index)));
                 self.world.seal_array(signer, array, self.random.random_range(0..4), indexes);
                 self.world.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
                 self.world.submit(signer, Operation::FindDamagedSectors { first_sector: 0 });
@@ -252,12 +258,16 @@ impl Schedule {
             let line_count = self.world.get_used_line_count();
             assert!((self.count_lines_newer_than_homes()..=line_count).contains(&state.get_dirty_count()));
             assert_eq!(state.get_unloaded_count(), 0);
-            match self.world.config.keep_volume_in_memory {
-                // The background load skips a sector that is corrupt.
-                true if self.has_faults || self.has_losses => {
-                    assert!(state.get_resident_count() as u64 <= self.world.layout.capacity())
+            match state.get_config().keep_volume_in_memory {
+                true => {
+                    // The background load skips a sector that is corrupt.
+                    let layout = &self.world.layout;
+                    let locations = (0..layout.capacity()).filter_map(|sector| layout.locate_sector(sector));
+                    let intact_count = locations
+                        .filter(|location| !self.damaged_cells.contains(&(location.home, location.index.0)))
+                        .count();
+                    assert!((intact_count..=layout.capacity() as usize).contains(&state.get_resident_count()));
                 }
-                true => assert_eq!(state.get_resident_count() as u64, self.world.layout.capacity()),
                 false => {
                     assert!(state.get_resident_count() <= self.world.config.read_cache_sectors + line_count)
                 }
