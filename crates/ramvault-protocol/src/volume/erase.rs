@@ -44,7 +44,7 @@ impl<C> VolumeState<C> {
         self.check_stable_wait_limit(home)?;
         self.check_stable_wait_limit(cache)?;
         self.write_back_sector(key);
-        self.sectors.wipe_released_bodies();
+        self.sectors.wipe_old_values(key);
         self.send_stable_wait(home, id);
         self.send_stable_wait(cache, id);
         self.wait_for_target_erasure(id, self.sectors[key].sector);

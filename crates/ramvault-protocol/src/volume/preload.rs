@@ -92,6 +92,11 @@ impl<C> VolumeState<C> {
         }
     }
 
+    /// Whether no value is left of a volume that has failed, or that was freed. `handle_timeout` wipes them in steps.
+    pub fn is_wiped(&self) -> bool {
+        self.sectors.is_wiped()
+    }
+
     /// Runs after each event.
     pub(super) fn continue_preload(&mut self) {
         if (self.preload.lines.is_empty() && self.preload.cursors.is_empty())

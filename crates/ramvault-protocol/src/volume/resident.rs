@@ -49,7 +49,7 @@ impl ResidentValues {
 
     pub fn take_value(&mut self, location: HomeLocation) -> Option<SectorValue> {
         let (chunk_index, offset) = self.find_position(location);
-        let value = self.chunks[chunk_index].as_mut()?[offset].take()?;
+        let value = self.chunks.get_mut(chunk_index)?.as_mut()?[offset].take()?;
         self.value_count -= 1;
         Some(value)
     }
@@ -66,7 +66,7 @@ impl ResidentValues {
         self.chunks.is_empty()
     }
 
-    /// Wipes the next 1,024 locations. Only `is_wiped` may be called afterwards.
+    /// Wipes the next 1,024 locations. Only `is_wiped` and `take_value` may be called afterwards.
     pub fn continue_wipe(&mut self) {
         self.chunks.truncate(self.chunks.len().saturating_sub(1024 / CHUNK_LENGTH));
     }

@@ -283,8 +283,10 @@ impl SectorTable {
         output.append(&mut self.released_bodies);
     }
 
-    pub fn wipe_released_bodies(&mut self) {
+    /// Wipes every earlier value of the sector whose wipe was deferred.
+    pub fn wipe_old_values(&mut self, key: EntryKey) {
         self.released_bodies.clear();
+        self.unwiped_values.take_value(self.entries[key].location);
     }
 }
 

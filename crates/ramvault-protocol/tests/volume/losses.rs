@@ -100,8 +100,8 @@ impl World {
         let expected =
             Vec::from_iter((0..self.layout.capacity()).filter_map(|sector| self.find_loss(sector)));
         for &LostSector { sector, .. } in &expected {
-            let was_held =
-                self.signers[signer].state.get_config().keep_volume_in_memory || self.find_cell(sector).0 == self.layout.cache_array();
+            let was_held = self.signers[signer].state.get_config().keep_volume_in_memory
+                || self.find_cell(sector).0 == self.layout.cache_array();
             let is_own_write = self.checker.get_current_value(sector).version.epoch == epoch;
             assert!(!(was_held && is_own_write), "the live signer has lost its write of sector {sector}");
         }

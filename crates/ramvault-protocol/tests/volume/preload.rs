@@ -117,6 +117,24 @@ fn an_unreadable_body_fails_only_its_sector_until_that_is_written() {
 }
 
 #[test]
+fn the_background_load_grows_from_one_batch_to_eight_for_all_homes_together() {
+    let config = VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() };
+    let mut world = World::new(16_384, 16, 16, config);
+    let signer = world.start_signer();
+    let mut open_counts = Vec::new();
+    while world.signers[signer].state.get_unloaded_count() > 0 {
+        for array in 0..world.arrays.len() {
+            world.run_round_trip(signer, array);
+            let homes = &world.signers[signer].connections[..16];
+            let commands = homes.iter().flat_map(|connection| &connection.unordered_commands);
+            open_counts.push(commands.filter(|command| matches!(command, ArrayCommand::Read { .. })).count());
+        }
+    }
+    open_counts.retain(|&count| count > 0);
+    assert_eq!((open_counts[0], open_counts.iter().max()), (128, Some(&1_024)));
+}
+
+#[test]
 fn the_whole_volume_is_loaded_in_small_batches_and_after_an_outage() {
     let config =
         VolumeConfig { keep_volume_in_memory: true, read_cache_sectors: 0, ..VolumeConfig::default() };
@@ -251,4 +269,27 @@ fn a_fenced_signer_wipes_the_volume_in_steps() {
     assert_eq!(Arc::strong_count(&body), reference_count);
     world.advance_time(signer, Duration::ZERO);
     assert_eq!(Arc::strong_count(&body), reference_count - 1);
+}
+
+#[test]
+fn erasure_covers_a_value_that_a_freed_volume_has_yet_to_wipe() {
+    let config = VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() };
+    let mut world = World::new(8_192, 2, 4, config);
+    let signer = world.attach_signer();
+    let (sector, body) = (world.find_sectors(0)[0], world.create_body());
+    let write = SectorWrite { sector, body: Some(body.clone()), expected_version: None };
+    world.submit(signer, Operation::Write(write));
+    world.commit_writes(signer, 100..120);
+    world.signers[signer].state.stop_keeping_volume();
+
+    let overwrite = world.write(signer, sector);
+    world.run_all_arrays(signer);
+    let version = world.get_written_version(overwrite);
+    let erasure = world.submit(signer, Operation::WaitErased { sector, version });
+    world.run_all_arrays(signer);
+    assert_eq!(world.get_result(erasure), Some(&Ok(Outcome::Erased)));
+    // The model keeps references too.
+    let reference_count = Arc::strong_count(&body);
+    world.advance_time(signer, Duration::ZERO);
+    assert_eq!(Arc::strong_count(&body), reference_count, "the signer kept the old body after the erasure");
 }

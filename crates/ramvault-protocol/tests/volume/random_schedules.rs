@@ -2,8 +2,8 @@
 //!
 //! `RAMVAULT_VOLUME_SEEDS=1000000` runs a longer sweep.
 
-use std::collections::BTreeSet;
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -63,7 +63,15 @@ impl Schedule {
         let line_count = random.random_range(1..8);
         let mut world = World::new(random.random_range(2..8), random.random_range(1..4), line_count, config);
         let live_signers = vec![world.start_signer()];
-        Self { world, random, has_faults, has_losses: false, live_signers, stalled_array: None, damaged_cells: BTreeSet::new() }
+        Self {
+            world,
+            random,
+            has_faults,
+            has_losses: false,
+            live_signers,
+            stalled_array: None,
+            damaged_cells: BTreeSet::new(),
+        }
     }
 
     fn run_step(&mut self) {
@@ -131,7 +139,8 @@ impl Schedule {
                 let ModelArray { read_fault, body_fault, .. } = &mut self.world.arrays[array];
                 let fault = if self.random.random_bool(0.5) { read_fault } else { body_fault };
                 *fault = Some((index, *errors.choose(&mut self.random).unwrap()));
-                self.damaged_cells.extend((*fault == Some((index, ReadError::Corrupt))).then_some((array, index)));
+                self.damaged_cells
+                    .extend((*fault == Some((index, ReadError::Corrupt))).then_some((array, index)));
             }
             _ => {
                 self.world.arrays[array].clear_faults();
@@ -266,7 +275,9 @@ impl Schedule {
                     let intact_count = locations
                         .filter(|location| !self.damaged_cells.contains(&(location.home, location.index.0)))
                         .count();
-                    assert!((intact_count..=layout.capacity() as usize).contains(&state.get_resident_count()));
+                    assert!(
+                        (intact_count..=layout.capacity() as usize).contains(&state.get_resident_count())
+                    );
                 }
                 false => {
                     assert!(state.get_resident_count() <= self.world.config.read_cache_sectors + line_count)

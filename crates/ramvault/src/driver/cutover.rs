@@ -90,7 +90,13 @@ impl MigrationInput {
 impl Owner {
     /// Call instead of `apply_input` while the volume holds calls.
     pub fn hold_or_apply_input(&mut self, now: Timestamp, input: Input) {
-        if let Some(successor) = self.driver.successor.get() {
+        // The successor knows nothing of this volume's plaintext, and a close must not overtake an erasure.
+        let needs_wipe = matches!(
+            input,
+            Input::Call { call: Call::Operation(Ok(Operation::WaitErased { .. }), _), .. } | Input::Close(_)
+        );
+        if let Some(successor) = self.driver.successor.get().filter(|_| !needs_wipe || self.volume.is_wiped())
+        {
             self.admitted_count += usize::from(matches!(input, Input::Call { .. }));
             return self.driver.forward_input(input, successor);
         }
@@ -117,9 +123,13 @@ impl Owner {
             MigrationInput::HandOver(successor, sender) => {
                 assert!(self.volume.is_holding_calls() && self.driver.successor.set(successor).is_ok());
                 self.cutover.hand_over_sender = Some(sender);
-                self.cutover.take_inputs().for_each(|input| self.hold_or_apply_input(now, input));
+                self.forward_held_inputs(now);
             }
         }
+    }
+
+    fn forward_held_inputs(&mut self, now: Timestamp) {
+        self.cutover.take_inputs().for_each(|input| self.hold_or_apply_input(now, input));
     }
 
     /// Refuses the held calls that have timed out, and starts the others if the volume no longer holds calls.
@@ -132,13 +142,17 @@ impl Owner {
         }
         if !self.cutover.held_inputs.is_empty() && !self.volume.is_holding_calls() {
             self.cutover.take_inputs().for_each(|input| self.apply_input(now, input));
+        } else if self.has_wiped_after_hand_over() {
+            self.forward_held_inputs(now);
         }
+    }
+
+    fn has_wiped_after_hand_over(&self) -> bool {
+        self.cutover.hand_over_sender.is_some() && self.volume.is_wiped()
     }
 
     /// Callers turn to the successor only once `mailbox` is closed, so none overtakes a call that is still in it.
     pub fn finish_hand_over(&self, mailbox: &mailbox::Receiver<Input>) -> bool {
-        self.cutover.hand_over_sender.is_some()
-            && self.deliveries.open_job_count == 0
-            && mailbox.close_if_empty()
+        self.has_wiped_after_hand_over() && self.deliveries.open_job_count == 0 && mailbox.close_if_empty()
     }
 }

@@ -297,6 +297,49 @@ fn a_call_that_a_pause_has_held_keeps_its_timeout() {
     shuttle::check_random(check_timeout, 1);
 }
 
+#[test]
+fn an_erasure_reaches_the_successor_only_after_the_wipe_of_the_old_volume() {
+    use super::call::{Call, Input, Request};
+    use super::cutover::MigrationInput;
+
+    let check_erasure = || {
+        let create_driver = || {
+            let (sender, inputs) = create_mailbox(Arc::new(Event::default()).create_wake_function());
+            (Arc::new(Driver::new(3, sender)), inputs)
+        };
+        let ((driver, inputs), (successor, successor_inputs)) = (create_driver(), create_driver());
+        let layout = VolumeLayout::new(8_192, 1, 4, BODY_BYTES, [0; 16]).unwrap();
+        let (config, now) =
+            (VolumeConfig { keep_volume_in_memory: true, ..Default::default() }, Timestamp::ZERO);
+        let (mut owner, _attach) = Owner::new(driver, VolumeState::new(layout, config, now), Duration::ZERO);
+        let create_sender = || futures_channel::oneshot::channel().0;
+        for command in [ExportCommand::Start, ExportCommand::Pause { timeout: NO_TIMEOUT }] {
+            owner.volume.submit(now, Operation::Export(command), Request::Migration(create_sender()));
+        }
+        // It starts the same wipe as the retirement.
+        owner.volume.stop_keeping_volume();
+        let hand_over = MigrationInput::HandOver(successor, futures_channel::oneshot::channel().0);
+        owner.apply_migration_input(now, hand_over);
+        let version = ramvault_protocol::volume::VolumeVersion::UNWRITTEN;
+        for operation in [Operation::WaitErased { sector: 0, version }, Operation::Read { sector: 0 }] {
+            let call = Call::Operation(Ok(operation), create_sender());
+            owner.hold_or_apply_input(now, Input::Call { call, submit_time: now, deadline: None });
+        }
+
+        let mut forwarded_inputs = Vec::new();
+        while owner.volume.poll_timeout() == Some(now) {
+            successor_inputs.receive_messages(usize::MAX, &mut forwarded_inputs);
+            assert_eq!((forwarded_inputs.len(), owner.finish_hand_over(&inputs)), (1, false));
+            owner.volume.handle_timeout(now);
+            owner.release_held_inputs(now);
+        }
+        assert_eq!(forwarded_inputs[0].get_sectors(), [0], "the read must not wait for the wipe");
+        successor_inputs.receive_messages(usize::MAX, &mut forwarded_inputs);
+        assert_eq!((forwarded_inputs.len(), owner.finish_hand_over(&inputs)), (2, true));
+    };
+    shuttle::check_random(check_erasure, 1);
+}
+
 /// Arrays that commit no write. After the attach they run `submit_calls`, and the next read ends the volume's loop.
 struct IterationCounter<'a> {
     attach: futures_channel::oneshot::Receiver<super::owner::AttachResult>,
