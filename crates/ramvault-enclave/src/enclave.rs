@@ -5,7 +5,7 @@ mod notices;
 
 use std::sync::Arc;
 
-use ramvault_channel::{BootKey, Evidence};
+use ramvault_channel::{BootKey, Evidence, MAX_QUOTE_BYTES};
 use ramvault_protocol::{ArrayId, DomainId, NodeKey, Timestamp};
 use ramvault_transport::{Transport, get_lane};
 
@@ -37,6 +37,16 @@ pub(crate) struct Enclave {
     active_burst_count: usize,
     /// Those that the host has not been told of.
     ended_members: Vec<EndedMember>,
+}
+
+/// No peer accepts a handshake with a larger quote, and one beyond a Noise message would panic the lane.
+fn check_quote_size(evidence: &Evidence) -> Result<(), RequestError> {
+    let quote_bytes = evidence.quote.0.len();
+    if quote_bytes > MAX_QUOTE_BYTES {
+        let cause = format!("the quote has {quote_bytes} bytes, and the limit is {MAX_QUOTE_BYTES}");
+        return Err(RequestError::Malformed { cause });
+    }
+    Ok(())
 }
 
 impl Enclave {
@@ -152,6 +162,7 @@ impl Enclave {
                 lane.for_each_member(now, |_, mut endpoint| endpoint.set_advertised_address(address.clone()))
             }),
             Request::Attest(evidence) => {
+                check_quote_size(&evidence)?;
                 self.evidence = Some(evidence.clone());
                 self.post_to_all_lanes(move |lane, _| lane.transport.set_evidence(evidence));
             }

@@ -4,7 +4,7 @@ use ramvault_channel::{Evidence, EvidenceVerifier, generate_random_bytes};
 use ramvault_protocol::{Identity, JoinPolicy, MemberSetup, MemoryPlan, NodeKey, Role, Segment, Service};
 use ramvault_transport::{EndpointSetup, MemberEndpoint};
 
-use super::Enclave;
+use super::{Enclave, check_quote_size};
 use crate::control::{Assignment, MAX_POLLING_TIME, MemoryLock, RequestError};
 use crate::lane::{LaneMember, MemberProfile};
 use crate::listener_takeover::ListenerTakeover;
@@ -95,6 +95,7 @@ impl Enclave {
     /// The array's members would refuse the same evidence. Peers must see one release in both kinds of handshake.
     fn verify_identity(&self, key: NodeKey, assignment: &Assignment) -> Result<Identity, RequestError> {
         let Assignment { genesis, evidence, .. } = assignment;
+        evidence.iter().try_for_each(check_quote_size)?;
         let mut verifier =
             EvidenceVerifier::simulated(genesis.platform_key, genesis.release_key, genesis.min_release);
         let mut verify_release = |key, evidence: &Option<Evidence>| {
