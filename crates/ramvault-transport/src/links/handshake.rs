@@ -236,11 +236,11 @@ impl Links {
     fn handle_hello(&mut self, index: usize, frame: &[u8]) -> Result<(), HandshakeError> {
         let preamble = Responder::read_preamble(frame)?;
         self.get_link(index).lane_array_id = preamble.array_id;
-        let first_endpoint = self.find_first_endpoint().ok_or(Refusal::NoMember)?;
+        let first_endpoint = self.find_first_endpoint().ok_or(Refusal::NoMember);
         let endpoint = self.endpoint_ids.get(&preamble.array_id).copied();
         let mut offered_endpoint = None;
         let welcome = if preamble.versions.min < SHARED_SESSION_VERSION {
-            self.accept_version_5_hello(index, endpoint.unwrap_or(first_endpoint), preamble, frame)?
+            self.accept_version_5_hello(index, endpoint.map_or(first_endpoint, Ok)?, preamble, frame)?
         } else {
             let node = self.get_session_node()?;
             let local_options = SessionOptions { lane_count: self.lane_count, is_bulk: false };
@@ -256,7 +256,7 @@ impl Links {
                     offered_endpoint = Some(endpoint).filter(|_| !options.is_bulk);
                 }
                 None if self.is_foreign_client(index) => {
-                    let actual = self.get_admission(first_endpoint).policy.get_array_id();
+                    let actual = self.get_admission(first_endpoint?).policy.get_array_id();
                     return Err(Refusal::WrongArray { expected: preamble.array_id, actual }.into());
                 }
                 _ => {}
@@ -271,9 +271,10 @@ impl Links {
     }
 
     /// Returns whether the peer is a client that no array here admits. It would otherwise report only that this
-    /// enclave's evidence is invalid.
+    /// enclave's evidence is invalid. One of several lanes cannot tell, and its refusal would end the others' dials.
     fn is_foreign_client(&mut self, index: usize) -> bool {
-        !self.get_link(index).is_peer_enclave()
+        self.lane_count == 1
+            && !self.get_link(index).is_peer_enclave()
             && !(0..self.admissions.len())
                 .any(|id| matches!(self.check_peer(index, EndpointId(id)), Some(Ok(_))))
     }
@@ -330,7 +331,14 @@ impl Links {
     ) -> Option<Result<Option<Release>, Refusal>> {
         let policy = &self.admissions[endpoint.0].as_ref()?.policy;
         let (peer, root) = (self.links[index].as_mut()?.peer.as_mut()?, policy.get_trust_root());
-        let position = peer.checks.iter().position(|(other, _)| other == root).unwrap_or_else(|| {
+        let is_reusable = |(other, check): &(TrustRoot, ProofCheck)| match check {
+            ProofCheck::Client(_) => other.credential_key == root.credential_key,
+            // Volumes differ in `credential_key`, and the evidence may have expired before a later one is added.
+            ProofCheck::Enclave(_) => {
+                (other.platform_key, other.release_key) == (root.platform_key, root.release_key)
+            }
+        };
+        let position = peer.checks.iter().position(is_reusable).unwrap_or_else(|| {
             let check = match peer.proof.get_evidence().zip(self.verifier_signal.as_ref()) {
                 None => ProofCheck::Client(root.verify_client(peer.key, &peer.proof)),
                 Some((evidence, signal)) => {

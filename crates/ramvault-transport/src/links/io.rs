@@ -197,8 +197,9 @@ impl Links {
     }
 
     /// Without an endpoint, connections wait in the listener's backlog, so that they need no second dial.
+    /// One of several lanes always answers, because the dials of the other lanes' arrays wait for its `Welcome`.
     fn accept_links(&mut self, now: Timestamp) {
-        if self.endpoint_ids.is_empty() {
+        if self.endpoint_ids.is_empty() && self.lane_count == 1 {
             return self.listeners.accept_at = None;
         }
         for _ in 0..MAX_ACCEPTS_PER_ITERATION {
@@ -213,7 +214,9 @@ impl Links {
             }
             let result = self.listeners.accept_socket().and_then(|socket| {
                 evicted_index.inspect(|&index| self.close_link(now, index, CloseCause::Closed));
-                if self.count_links() < MAX_LINKS + (self.endpoint_ids.len() - 1) * MAX_LINKS_PER_ENDPOINT {
+                if self.count_links()
+                    < MAX_LINKS + self.endpoint_ids.len().saturating_sub(1) * MAX_LINKS_PER_ENDPOINT
+                {
                     self.add_link(now, socket, None)?;
                 }
                 Ok(())

@@ -53,6 +53,22 @@ fn a_client_of_one_volume_gets_no_channel_of_another_on_its_session() {
     assert_eq!(peer.open_channel(&mut network, other_id, 2, None), Err(Refusal::WrongCredential));
 }
 
+#[test]
+fn an_enclave_of_one_deployment_gets_no_channel_of_another_on_its_session() {
+    let mut network = Network::start();
+    let (node, key) = (create_enclave_node(&network.keys, 1), Some(NodeKey([1; 32])));
+    let (mut peer, own_id) = (RawPeer::connect(&mut network, &node), network.genesis.compute_id());
+    assert!(peer.open_channel(&mut network, own_id, 1, key).is_ok());
+    let mut other_keys = TestKeys::generate();
+    std::mem::swap(&mut network.keys.release_key, &mut other_keys.release_key);
+    let array_id = network.add_array().genesis.compute_id();
+    let result = peer.open_channel(&mut network, array_id, 2, key);
+    assert!(matches!(result, Err(Refusal::UnsignedBinary { .. })), "{result:?}");
+    (network.keys.release_key, network.keys.platform_key) = (other_keys.release_key, other_keys.platform_key);
+    let array_id = network.add_array().genesis.compute_id();
+    assert_eq!(peer.open_channel(&mut network, array_id, 3, key), Err(Refusal::InvalidQuote));
+}
+
 /// A member has ended, and its enclave's next member of that array has answered a late copy of an `OPEN`. The host
 /// has dropped the `CLOSE` and the `ACCEPT`, so only the sender's id tells the two apart.
 #[test]

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use ramvault_channel::{LocalNode, MAX_QUOTE_BYTES, UnixSeconds, get_unix_seconds};
+use ramvault_channel::testing::TestKeys;
+use ramvault_channel::{BootKey, LocalNode, MAX_QUOTE_BYTES, UnixSeconds, get_unix_seconds};
 use ramvault_protocol::Slot;
-use ramvault_transport::Refusal;
+use ramvault_transport::{EndpointSetup, MemberEndpoint, Refusal};
 
-use crate::network::{Network, SLOT_COUNT};
+use crate::network::{Network, SLOT_COUNT, bind_loopback};
 
 fn renew_evidence(network: &mut Network, index: usize, expiry: UnixSeconds, collateral_bytes: usize) {
     let key = network.get_node(index).enclave_key.unwrap();
@@ -58,4 +59,29 @@ fn expired_evidence_starts_no_session_ends_none_and_is_renewable() {
         network.get_node(early_client).get_endpoint().get_counters().handshake_count,
         SLOT_COUNT as u64
     );
+}
+
+/// A session has the evidence of its handshake, and gets no renewal.
+#[test]
+fn a_session_that_has_outlived_its_evidence_opens_channels_of_another_volume() {
+    let mut network = Network::start();
+    let expiry = get_unix_seconds() + 5;
+    renew_evidence(&mut network, 0, expiry, 0);
+    let peer = network.add_member(Slot(1), 1, bind_loopback());
+    network.wait_until(|network| network.get_node(peer).get_endpoint().is_connected(Slot(0)));
+    renew_evidence(&mut network, 0, expiry + 3600, 0);
+    network.wait_until(|_| get_unix_seconds() >= expiry);
+
+    network.keys.credential_key = TestKeys::generate().credential_key;
+    let (array, addresses) = (network.add_array(), network.addresses.clone());
+    let advertised_address = addresses[1].clone().unwrap();
+    let member =
+        MemberEndpoint { key: BootKey::generate(), slot: Slot(1), advertised_address, evidence: None };
+    let setup = EndpointSetup { genesis: &array.genesis, addresses, member: Some(member) };
+    let id = network.get_node(peer).transport.add_endpoint(setup).unwrap();
+    network.wait_until(|network| {
+        let endpoint = network.get_node(peer).transport.get_endpoint(id);
+        assert_eq!(endpoint.get_last_refusal(Slot(0)), None);
+        endpoint.has_session(array.keys[0])
+    });
 }

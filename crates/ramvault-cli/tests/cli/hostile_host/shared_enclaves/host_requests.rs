@@ -16,13 +16,13 @@ use super::*;
 const SLOT_COUNT: usize = 5;
 
 /// The founders beyond `keys` run nowhere.
-fn create_genesis(keys: &[NodeKey]) -> Genesis {
+pub(super) fn create_genesis(keys: &[NodeKey]) -> Genesis {
     let absent_keys = (keys.len()..SLOT_COUNT).map(|_| NodeKey(ramvault_channel::generate_random_bytes()));
     let founder_keys = Vec::from_iter(keys.iter().copied().chain(absent_keys));
     KEYS.create_genesis(Geometry::new(4, 1, 32).unwrap(), 64, &founder_keys)
 }
 
-fn assign_founder(enclave: &mut SharedEnclave) -> (NodeKey, Genesis) {
+pub(super) fn assign_founder(enclave: &mut SharedEnclave) -> (NodeKey, Genesis) {
     let key = enclave.create_member();
     let genesis = create_genesis(&[key]);
     enclave.assign_member(key, create_assignment(key, &genesis, 0, &[])).unwrap();

@@ -1,5 +1,6 @@
 //! Enclaves with many members, driven through their control sockets without a supervisor.
 
+mod handshakes;
 mod host_requests;
 mod isolation;
 mod wipe;
