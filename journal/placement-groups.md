@@ -56,6 +56,11 @@ A property test shows that this ends within 20 steps for 13 slots. The steps kee
 
 Each round waits for all arrays. That is slower than letting them advance alone, but lets one pass check the domains and the memory for the whole round.
 
+Measured once, with a development build on a busy 32-core machine: a local cluster of 64 homes and 300,000 sectors, under 2,000 updates/s. 819 members moved in 39 s, with no error, a p99 of 8 ms and a maximum of 62 ms.
+The first such run stalled in round 11, on a [stale address](bugs/address-changed-while-a-channel-opened.md) that the tests with 3 arrays had never met.
+
+I expected the first array's one-member enclaves to take the other members. The supervisor replaces each through the spare address instead, so that array's members swap too.
+
 ## Rebalance
 
 Greedy: the move that most lowers the sum of the squared loads. No host both gives and takes, so nothing moves twice. 3 hosts added to 13 get 156 of 845 members in 156 moves.
