@@ -7,7 +7,7 @@ use ramvault_host::{ClusterStatus, Layout};
 
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::updates::UpdateLoad;
-use crate::support::{TestCluster, assert_refusal, assert_success};
+use crate::support::{Signal, TestCluster, assert_refusal, assert_success, send_signal};
 
 const DOMAINS: [&str; 13] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m"];
 const VOLUME: [&str; 3] = ["--arrays=4", "--sectors=1000", "--grace-seconds=1"];
@@ -149,4 +149,35 @@ fn recover_moves_the_enclaves_of_dead_machines_with_all_their_members() {
     assert_eq!(count_processes(&cluster.wait_for_status(ClusterStatus::is_healthy)), 13);
     assert_eq!(cluster.cluster().get_layout().list_groups(), [[0, 1, 2, 3]]);
     assert!(assert_success(cluster.read_sector(7)).starts_with(b"kept"));
+}
+
+/// Returns the hosts that `recover --all` tells the operator to power off.
+fn list_possible_hosts(cluster: &TestCluster) -> BTreeSet<String> {
+    let (plan, refusals) = cluster.cluster().plan_recovery(None).unwrap();
+    assert_eq!((plan.arrays.len(), refusals), (cluster.get_array_count(), Vec::new()));
+    let members = plan.arrays.into_values().flat_map(|array| array.dead_members);
+    members.flat_map(|member| member.possible_hosts).collect()
+}
+
+#[test]
+fn recover_does_not_ask_to_power_off_the_hosts_of_its_joiners() {
+    let deployment = TestDeployment::start(&DOMAINS[..7], "");
+    let (cluster, mut hosts) = deployment.create_volume(&["--arrays=2", "--sectors=300", "--standbys=0"]);
+    hosts[..2].iter_mut().for_each(TestHost::kill);
+    assert_eq!(Vec::from_iter(list_possible_hosts(&cluster)), ["h0", "h1"]);
+}
+
+#[test]
+fn recover_does_not_ask_to_power_off_a_host_with_a_surviving_voter() {
+    let deployment = TestDeployment::start(&DOMAINS[..5], "");
+    let (cluster, mut hosts) = deployment.create_volume(&["--arrays=2", "--sectors=300", "--standbys=0"]);
+    let members = cluster.wait_for_reports().arrays.remove(0).members;
+    hosts[0].kill();
+    hosts[1].kill_daemon();
+    send_signal(members.iter().find(|member| member.host == "h1").unwrap().pid.unwrap(), Signal::KILL);
+    hosts[1].start();
+    cluster.wait_for_status(|status| {
+        status.iter_members().all(|member| member.host == "h0" || member.has_answered())
+    });
+    assert_eq!(Vec::from_iter(list_possible_hosts(&cluster)), ["h0"]);
 }

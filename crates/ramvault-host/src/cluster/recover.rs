@@ -33,7 +33,8 @@ pub struct ArrayRecovery {
 /// A member that the seal removes.
 pub struct DeadMember {
     pub slot: u8,
-    /// The hosts on which it may still run. Empty if it was seen to exit or was declared dead.
+    /// The hosts on which it may still run, except those with a voter, because the operator may power these off.
+    /// Empty if it was seen to exit or was declared dead.
     pub possible_hosts: Vec<String>,
     join_segment: u64,
 }
@@ -52,8 +53,9 @@ impl Cluster {
             );
         }
         loop {
-            let mut status = self.get_status();
+            let status = self.get_status();
             status.check_releases()?;
+            let mut planned_status = status.clone();
             let (answers, mut layout) =
                 (self.collect_slot_answers(&status)?, Layout::clone(&self.get_layout()));
             self.check_standby_hosts(&layout, &status)?;
@@ -69,7 +71,7 @@ impl Cluster {
                         .inspect_err(|_| timeout = PLAN_TIMEOUT + MAX_SESSION_SILENCE)?;
                     plan.targets.extend(self.place_joiners(
                         &mut layout,
-                        &mut status,
+                        &mut planned_status,
                         index,
                         &plan.targets,
                     )?);
@@ -262,12 +264,15 @@ fn plan_array(
         "only {voter_count} voters reach each other, and only {majority} can prove which versions are the latest"
     );
     status.check_majority_seal(index)?;
+    let voters = answers.iter().filter(|answer| answer.is_voter());
+    let voter_hosts = BTreeSet::from_iter(voters.map(|voter| &voter.host));
     let mut dead_members = Vec::new();
     for member in array.members.iter().filter(|member| !member.holds_slot()) {
         let Some(join_segment) = array.find_join_segment(member.slot) else { continue };
         check_no_enclave(member, answers).context("resume or reconnect each live member, or end it")?;
         let possible_hosts = status.hosts.iter().map(|host| host.name.clone()).filter(|name| {
             !array.is_member_dead(member)
+                && !voter_hosts.contains(name)
                 && array.slot_hosts.list_slots(|host| host == name).contains(&member.slot)
         });
         dead_members.push(DeadMember {
