@@ -69,8 +69,8 @@ struct State {
     /// An adopted enclave gets it from a layout that names its build.
     certificate: Option<ReleaseCertificate>,
     enclave_key: Option<NodeKey>,
-    /// Absent until its first evidence is sent.
-    renewal_time: Option<Instant>,
+    /// When its last evidence was sent, by the clock that gave that its expiry.
+    attestation_time: Option<UnixSeconds>,
     is_adopted: bool,
     /// False until an adopted shared enclave has listed its members and listeners.
     has_member_list: bool,
@@ -267,13 +267,15 @@ impl Enclave {
     }
 
     fn send_due_evidence(&self, state: &mut State, platform_key: &PlatformKey) {
-        let expiry = self.is_shared().then(|| get_unix_seconds() + EVIDENCE_LIFETIME.as_secs());
-        if state.renewal_time.is_none_or(|time| time <= Instant::now())
+        let now = get_unix_seconds();
+        let expiry = self.is_shared().then(|| now + EVIDENCE_LIFETIME.as_secs());
+        // After a step of the clock in either direction, the last expiry may be wrong.
+        if state.attestation_time.is_none_or(|time| time.abs_diff(now) >= EVIDENCE_RENEWAL_INTERVAL.as_secs())
             && let Some(evidence) =
                 state.enclave_key.and_then(|key| state.create_evidence(platform_key, key, expiry))
             && self.send_request(state, RequestKind::Other, &Request::Attest(evidence))
         {
-            state.renewal_time = Some(Instant::now() + EVIDENCE_RENEWAL_INTERVAL);
+            state.attestation_time = Some(now);
         }
     }
 

@@ -196,9 +196,15 @@ fn an_adopted_enclave_gets_evidence_once_its_build_is_known_and_again_when_that_
     assert_eq!(count_requests_after_renewal(), 0);
     enclave.find_certificate(&[other_certificate, fixture.certificate.clone()]);
     assert_eq!([(); 2].map(|()| count_requests_after_renewal()), [1, 1]);
-    enclave.state.lock().renewal_time = Some(Instant::now());
-    assert_eq!(count_requests_after_renewal(), 2);
-    for line in BufReader::new(&fixture.socket).lines().take(2) {
+    // The clock advances, steps forward by more than the evidence's lifetime, and steps back.
+    let lifetime = EVIDENCE_LIFETIME.as_secs() as i64;
+    for (step, expected_count) in
+        [(EVIDENCE_RENEWAL_INTERVAL.as_secs() as i64, 2), (lifetime, 3), (-lifetime, 4)]
+    {
+        enclave.state.lock().attestation_time = get_unix_seconds().checked_add_signed(-step);
+        assert_eq!([(); 2].map(|()| count_requests_after_renewal()), [expected_count; 2]);
+    }
+    for line in BufReader::new(&fixture.socket).lines().take(4) {
         let request = serde_json::from_str(&line.unwrap()).unwrap();
         assert!(matches!(request, Request::Attest(evidence) if evidence.certificate == fixture.certificate));
     }
