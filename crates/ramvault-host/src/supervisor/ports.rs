@@ -149,6 +149,9 @@ impl SlotTable {
 
     /// `slots` are those that listen at `port`.
     fn update_port(&self, port: &Port, slots: &[&SlotState]) {
+        if let ([enclave], Some(spare)) = (&port.enclaves[..], self.spare_address) {
+            enclave.detect_spare_listener(spare.listen_address);
+        }
         let targets = || slots.iter().filter_map(|slot| slot.get_target());
         let labels = BTreeSet::from_iter(targets().map(|target| target.label));
         let retained_index = choose_retained_enclave(&port.list_views(), &labels);

@@ -211,6 +211,20 @@ fn a_hung_shared_enclave_is_replaced_although_its_successor_hangs_too() {
     });
 }
 
+/// The daemon cannot ask it where it listens.
+#[test]
+fn an_adopted_successor_that_hangs_alone_at_the_spare_address_is_replaced() {
+    let mut fixture = Fixture::start(8);
+    let (old_pid, new_pid) = fixture.upgrade_midway();
+    fixture.get_host().kill_daemon();
+    send_signal(new_pid, Signal::STOP);
+    send_signal(old_pid, Signal::KILL);
+    fixture.get_host().start();
+    wait_until("the hung successor is killed", || !is_running(new_pid));
+    fixture.wait_for_one_enclave(2);
+    fixture.verify_counters();
+}
+
 #[test]
 fn a_third_build_starts_once_one_of_two_enclaves_has_taken_all_members() {
     let mut fixture = Fixture::start(8);

@@ -8,6 +8,7 @@ use ramvault_transport::Address;
 
 use super::connection::RequestKind;
 use super::{Enclave, State};
+use crate::PortReservation;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::supervisor) struct SpareAddress {
@@ -24,7 +25,7 @@ pub(in crate::supervisor) enum Listener {
     Spare(SocketAddr),
 }
 
-/// Both are absent until an adopted enclave answers.
+/// Both are absent until an adopted enclave answers, or `detect_spare_listener` finds one.
 #[derive(Default)]
 pub(super) struct Listeners {
     primary: Option<SocketAddr>,
@@ -62,6 +63,18 @@ impl Enclave {
             Listener::Spare(address) => *state.listeners.spare.insert(address),
         };
         self.send_request(state, RequestKind::Boot, &Request::Listen(address.into()));
+    }
+
+    /// Records `spare_address` for an adopted enclave that hangs before its first answer, if its primary port is free.
+    pub(in crate::supervisor) fn detect_spare_listener(&self, spare_address: SocketAddr) {
+        let mut state = self.state.lock();
+        if !state.has_member_list
+            && state.is_unresponsive
+            && !state.listeners.has_spare_address()
+            && PortReservation::reserve_address(self.primary_address).is_ok()
+        {
+            state.listeners.spare = Some(spare_address);
+        }
     }
 
     /// Takes the next step from the spare address to the primary one, which others dial as `advertised_address`.

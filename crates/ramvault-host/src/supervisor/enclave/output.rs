@@ -92,7 +92,7 @@ impl Enclave {
 
     /// Replaces what an adopted shared enclave has published by its own `list`.
     fn adopt_members(&self, state: &mut State, list: MemberList) {
-        (state.has_member_list, state.has_news) = (true, true);
+        (state.has_member_list, state.has_news, state.listeners) = (true, true, Default::default());
         list.listen_addresses
             .iter()
             .for_each(|address| state.listeners.record_address(address, self.label.port));
