@@ -226,6 +226,11 @@ impl EndpointMut<'_> {
         self.get_admission_mut().counters.record_send(result);
     }
 
+    /// Wipes the messages that wait for a full socket. The channels stay.
+    pub fn discard_backlog(&mut self) {
+        self.state.routes.iter().for_each(|route| self.shared.links.discard_backlog(route.channel));
+    }
+
     /// Sets where to dial the other member of this member's own slot, if not at the address that it advertises.
     pub fn set_incumbent_address(&mut self, address: Option<Address>) {
         self.state.incumbent_address = address;

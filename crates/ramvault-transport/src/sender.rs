@@ -164,6 +164,11 @@ impl SendHalf {
         self.backlog.retain_channels(is_open);
     }
 
+    /// Wipes the messages of `channel` that wait for a full socket.
+    pub(crate) fn discard_backlog(&mut self, channel: ChannelId) {
+        self.backlog.retain_channels(|other| other != channel);
+    }
+
     /// Makes at most one system call.
     pub(crate) fn write_queued(&mut self) -> io::Result<()> {
         if self.sealer.as_ref().is_some_and(|(sealer, _)| sealer.is_exhausted()) {

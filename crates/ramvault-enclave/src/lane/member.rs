@@ -104,7 +104,17 @@ impl LaneMember {
             let (segment, epoch) = (record.segment.0, record.get_epoch());
             tracing::info!(%array_id, %slot, ?role, segment, epoch, "role or segment changed");
         }
-        while let Some(transmit) = self.service.poll_transmit() {
+        let mut backlog_segment = previous_segment;
+        loop {
+            let transmit = self.service.poll_transmit();
+            let segment =
+                transmit.as_ref().map_or(self.reported_state.1, |transmit| transmit.message.segment);
+            // No erasure waits for a peer of an earlier segment, so its backlog could keep an erased sector's shards.
+            if segment > backlog_segment {
+                backlog_segment = segment;
+                endpoint.discard_backlog();
+            }
+            let Some(transmit) = transmit else { break };
             endpoint.send(now, &transmit);
         }
         (role != previous_role).then_some(role)

@@ -66,6 +66,16 @@ impl Links {
         self.push_deferred(index, header, message)
     }
 
+    /// Wipes the channel's messages that wait for a full socket, on its link and its bulk link.
+    pub(crate) fn discard_backlog(&mut self, id: ChannelId) {
+        let Some((index, _)) = self.find_link(id, kind::MESSAGE) else { return };
+        let link = self.get_link(index);
+        link.sender.discard_backlog(id);
+        if let Role::Primary { bulk: Some(bulk), .. } = link.role {
+            self.get_link(bulk).sender.discard_backlog(id);
+        }
+    }
+
     /// Sends one of the endpoints' own records.
     pub(crate) fn send_value(&mut self, id: ChannelId, kind: u8, value: &impl Serialize) {
         let Some((index, header)) = self.find_link(id, kind) else { return };

@@ -138,7 +138,7 @@ impl Group {
         }
     }
 
-    fn create_volume(&mut self, home_count: usize, capacity: u64) -> Credential {
+    fn create_volume_spec(&mut self, home_count: usize, capacity: u64) -> VolumeSpec {
         let mut create_spec = |geometry| {
             let keys = self.create_members().into_iter();
             ArraySpec {
@@ -146,7 +146,7 @@ impl Group {
                 founders: keys.map(|key| (key, KEYS.create_evidence(key, FOUNDER_RELEASE))).collect(),
             }
         };
-        let spec = VolumeSpec {
+        VolumeSpec {
             capacity,
             platform_key: KEYS.platform_key.get_public_key(),
             release_key: KEYS.release_key.get_public_key(),
@@ -154,8 +154,11 @@ impl Group {
             homes: (0..home_count).map(|_| create_spec(Geometry::STANDARD)).collect(),
             cache: create_spec(Geometry::CACHE),
             cache_line_count: 64,
-        };
-        let credential = ramvault::create_volume(&spec).unwrap();
+        }
+    }
+
+    fn create_volume(&mut self, home_count: usize, capacity: u64) -> Credential {
+        let credential = ramvault::create_volume(&self.create_volume_spec(home_count, capacity)).unwrap();
         iter_arrays(&credential).for_each(|genesis| self.assign_founders(genesis));
         credential
     }

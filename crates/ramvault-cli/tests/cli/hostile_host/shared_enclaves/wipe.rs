@@ -1,7 +1,14 @@
 //! Scans of an enclave that continues after one of its members has ended.
 
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
 use aws_lc_rs::agreement::{PrivateKey, X25519};
-use ramvault_protocol::{SectorIndex, SlotSet};
+use mio::{Events, Poll};
+use ramvault_channel::BootKey;
+use ramvault_protocol::message::{Body, Fetch};
+use ramvault_protocol::{Destination, Message, SectorIndex, SlotSet, Transmit, Version};
+use ramvault_transport::{EndpointSetup, MemberEndpoint, Transport};
 
 use super::super::search::{create_searcher, encode_shards, has_match, read_stripe};
 use super::*;
@@ -69,6 +76,66 @@ fn a_member_that_ends_leaves_no_shard_in_its_enclave() {
         assert!(has_match(&create_searcher(&other_shards), &mappings));
         volumes.iter().for_each(|volume| assert_sectors(volume, 0..SECTOR_COUNT.into(), 1));
     }
+}
+
+#[test]
+fn erasure_covers_the_queue_for_a_replaced_member_that_does_not_read() {
+    let mut group = Group::start(1);
+    let (peer_key, enclave_key) = (BootKey::generate(), BootKey::generate());
+    let (mut spec, public_key) =
+        (group.create_volume_spec(1, SECTOR_COUNT.into()), peer_key.get_public_key());
+    spec.homes[0].founders[12] = (public_key, KEYS.create_evidence(public_key, FOUNDER_RELEASE));
+    let credential = ramvault::create_volume(&spec).unwrap();
+    group.assign_founders(credential.cache().unwrap());
+    let last_enclave = group.enclaves.pop().unwrap();
+    group.assign_founders(&credential.homes()[0]);
+    group.enclaves.push(last_enclave);
+    let (volume, genesis) = (group.attach_volume(&credential), &credential.homes()[0]);
+    write_sectors(&volume, 0..SECTOR_COUNT.into(), 1);
+    let Some(shards) = compute_shards(&mut group, genesis) else { return };
+
+    let (origin, mut poll, mut events) = (Instant::now(), Poll::new().unwrap(), Events::with_capacity(64));
+    let evidence = KEYS.create_evidence(enclave_key.get_public_key(), FOUNDER_RELEASE);
+    let mut peer = Transport::for_enclave(Arc::new(poll.registry().try_clone().unwrap()), enclave_key.into());
+    peer.set_evidence(evidence);
+    let advertised_address = group.enclaves[12].address.clone();
+    let member = Some(MemberEndpoint { key: peer_key, slot: Slot(12), advertised_address, evidence: None });
+    let addresses = vec![Some(group.enclaves[0].address.clone())];
+    let id = peer.add_endpoint(EndpointSetup { genesis, addresses, member }).unwrap();
+    let key = genesis.founders[0].key;
+    wait_until("the peer connects", || {
+        poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        events.iter().for_each(|event| peer.handle_event(event));
+        while peer.poll_event(origin.elapsed()).is_some() {}
+        peer.handle_timeout(origin.elapsed());
+        peer.flush(origin.elapsed());
+        peer.get_endpoint(id).has_session(key)
+    });
+    // From here on the peer reads nothing. Its requests keep the session open.
+    let segment = group.enclaves[0].get_status(key).member.record.segment;
+    let sectors = (0..SECTOR_COUNT).map(SectorIndex).collect();
+    let body = Body::Fetch(Fetch { request_id: 0, position: Version(0), sectors });
+    let transmit = Transmit { destination: Destination::Node(key), message: Message { segment, body } };
+    let mut send_requests = |count| {
+        (0..count).for_each(|_| _ = peer.get_endpoint_mut(id).send(origin.elapsed(), &transmit));
+        peer.flush(origin.elapsed());
+    };
+    wait_until("the queue is full", || {
+        send_requests(200);
+        group.enclaves[0].get_status(key).transport.counters.dropped_count > 0
+    });
+    let joiner_key = group.start_joiner(genesis, 12);
+    wait_until("the joiner votes", || {
+        send_requests(1);
+        group.enclaves[12].get_status(joiner_key).member.role == Role::Voter
+    });
+    for sector in 0..SECTOR_COUNT.into() {
+        send_requests(1);
+        volume.wait_erased(sector, volume.discard(sector).wait().unwrap()).wait().unwrap();
+    }
+    let memory = group.enclaves[0].open_memory(key, genesis.geometry).unwrap();
+    let mappings = dump_memory(&group.enclaves[0], &memory);
+    assert!(!has_match(&create_searcher(&shards), &mappings), "a member's queue has a shard");
 }
 
 /// Tries each run of 32 bytes that looks random.
