@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use ramvault::{ArraySpec, Geometry, VolumeId, VolumeSpec};
 use ramvault_enclave::MAX_TABLE_BYTES;
+use ramvault_enclave::control::MAX_MEMBERS;
 use ramvault_protocol::{CellLayout, Genesis, MemberConfig, MemoryPlan};
 
 use super::compatibility::{SHARING_FEATURE, check_host_releases};
@@ -229,8 +230,8 @@ impl HostSet {
             }
             match result {
                 Err(PlacementError::TooManyEnclaves { enclave_count, .. }) => bail!(
-                    "the volume does not fit in {enclave_count} enclaves of {} GiB per host; add hosts, or lift the \
-                     limit with --members-per-enclave",
+                    "the volume does not fit in {enclave_count} enclaves per host, each with {} GiB and {MAX_MEMBERS} \
+                     members; add hosts, or lift the limit with --members-per-enclave",
                     MAX_TABLE_BYTES >> 30
                 ),
                 result => Ok(result?),

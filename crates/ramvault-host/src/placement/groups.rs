@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 
 use ramvault_enclave::MAX_TABLE_BYTES;
+use ramvault_enclave::control::MAX_MEMBERS;
 
 use super::{Candidate, Location, PlacementError, Planner};
 use crate::{SlotId, StandbyPolicy};
@@ -212,7 +213,8 @@ pub(super) fn search_groupings(
     for (grouping, needs_standbys) in groupings {
         let groups = grouping.divide_arrays(home_count);
         let is_too_large = |arrays: &Vec<usize>| {
-            arrays.len() > 1 && compute_enclave_bytes(shapes, arrays)[0] > MAX_ENCLAVE_BYTES
+            arrays.len() > MAX_MEMBERS
+                || (arrays.len() > 1 && compute_enclave_bytes(shapes, arrays)[0] > MAX_ENCLAVE_BYTES)
         };
         if groups.iter().any(is_too_large)
             || !is_permitted(&groups)

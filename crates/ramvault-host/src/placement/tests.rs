@@ -104,6 +104,9 @@ fn a_volume_beyond_one_enclave_or_one_set_of_hosts_gets_more_groups() {
     let plan = plan_volume(&create_shapes(64, GIB), &create_separate_hosts(13), SHARED).unwrap();
     assert_eq!(list_group_sizes(&plan), [32, 32, 1]);
 
+    let plan = plan_volume(&create_shapes(300, 1), &create_separate_hosts(13), SHARED).unwrap();
+    assert_eq!(list_group_sizes(&plan), [150, 151]);
+
     let hosts = create_hosts((0..20).map(|domain| (domain, 46)));
     let plan = plan_volume(&create_shapes(64, 1), &hosts, SHARED).unwrap();
     assert_eq!((list_group_sizes(&plan), count_host_enclaves(&plan).len()), (vec![22, 21, 22], 20));
