@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::sectors::EntryKey;
 use super::{Body, Operation, OperationId, SectorContent, SectorWrite, UpdateDecision, VolumeState};
-use crate::ArrayEvent;
+use crate::{ArrayEvent, StoredValue};
 use crate::prefetch::{Access, prefetch_range};
 
 /// How many items ahead a loop prefetches.
@@ -53,6 +53,11 @@ impl<C> VolumeState<C> {
 
     /// A hint that `events` are handled next.
     pub fn prefetch_events(&self, events: &[(usize, ArrayEvent)]) {
+        for (_, event) in events {
+            if let ArrayEvent::Read { result: Ok(StoredValue::Written(plaintext)), .. } = event {
+                prefetch_body(&plaintext.body);
+            }
+        }
         let loaded_keys = events.iter().filter_map(|(array, event)| match event {
             // Only the token of a body's load is its entry's key.
             ArrayEvent::Read { token, .. } if *array < self.layout.home_count() => {

@@ -21,7 +21,7 @@ use crate::Error;
 use crate::metrics::Metrics;
 
 /// Bounds how long a flood of calls keeps the thread from its sockets.
-const MAX_INPUTS_PER_ITERATION: usize = 64;
+const MAX_INPUTS_PER_ITERATION: usize = 256;
 /// What one prefetch loads must stay in the first-level cache.
 const PREFETCH_CHUNK_LENGTH: usize = 32;
 /// How long close waits for writes whose callers have timed out, and for write-backs in flight.
