@@ -135,6 +135,44 @@ each of two wakeups took 0.6 to 0.8 ms. That is probably why more polling never 
 
 **A job is created late.** With a job for each of the 13 sessions in the queue, a new entry missed all of them and waited for a second turn: the writes' stage took 486 and 530 us instead of 458 and 434, with one sender.
 
+### The background load
+
+With 64 homes in 13 shared enclaves and 3 million sectors, the p99 was 3.2 to 6.4 ms in each of the 25 s that the [load](preload.md) took, and 1.7 to 1.9 ms afterwards. Every stage was slower during it.
+Single runs of 3 s, from the third second after an attach; each row changes one thing:
+
+| change | p50 | p99 | signer's memory after 4.5 s, GB |
+|---|--:|--:|--:|
+| batches of 128 sectors | 1,182 | 3,633 | 2.7 |
+| no background load | 909 | 2,315 | |
+| **batches of 32** | 989 | 2,505 | 1.8 |
+| one batch in flight | 1,024 | 2,891 | 1.8 |
+| home threads yield after each sector and each write | 989 | 3,019 | 2.4 |
+| 2 home threads instead of 8 | 882 | 3,669 | 2.8 |
+| home threads at nice 19; `SCHED_BATCH`; `SCHED_IDLE` | 1,129; 1,118; 1,044 | 3,385; 3,363; 2,907 | |
+| home threads on CPUs of their own | 913 | 2,563 | |
+| huge pages for the heap; 64 MiB of `top_pad` | 1,121; 1,063 | 3,589; 3,451 | |
+
+A batch takes its home thread over a millisecond. Tasks are woken behind it, and a cold read waits for it, so a row that cures only the first still has a slow read. Shorter batches cure both, and are used while a caller waits for a commit.
+The price is a slower load under traffic. My first guess, page faults, was wrong.
+
+### Throughput
+
+The limit is the volume thread, and its profile is flat cache misses. In thousands per second, single runs of 3 or 4 s with a read cache. Rows with a semicolon are from one VM.
+
+| change | peak updates | uniform reads | 200,000 updates/s: p50, p99 in ms |
+|---|---|---|---|
+| two polling senders, 8 homes of 13 processes | 235 | 362 | 25, 45 |
+| 64 shared homes; a list for the write-back queue, which was 15% of the thread; more prefetching | 238 | 316 | |
+| 64; 256 inputs per iteration | | | 31, 102; 18, 47 |
+| 256 inputs, and loaded bodies are prefetched. Then a sender wakes the home threads | 271; 307 | 424; 460 | |
+| a sector keeps its line under a backlog: without; with that wakeup | 283; 286 | | 8.6, 18 |
+| no direct writes at all | 214 | | 7.5, 16 |
+
+The queue's list and the prefetching were not timed by themselves, and the second row shows no gain: it also has 64 inputs per iteration, which was a mistake.
+At 200,000/s a backlog made the hot sectors give up their lines, their direct writes waited for their homes' batches, and that kept the backlog alive. They now stay, which also [saves a slow link](relay.md) a quarter of its bytes.
+
+The targets of 330,000 updates/s, 5 ms at 200,000/s and a million reads/s are missed. They need 3 us per update and 1 us per read of that thread, against 3.5 and 2.2. Sharding `VolumeState` is the remaining lever.
+
 ### What failed
 
 - **No handoff for the read.** The task polled for up to 40 us for its value, which then arrived after 6 us instead of 42. But the next task waited for that worker, and started 20 us later, as did the one that got a result. The p99 was no better, for 0.3 cores more.

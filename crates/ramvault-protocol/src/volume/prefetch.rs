@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use super::sectors::EntryKey;
 use super::{Body, Operation, OperationId, SectorContent, SectorWrite, UpdateDecision, VolumeState};
-use crate::{ArrayEvent, StoredValue};
 use crate::prefetch::{Access, prefetch_range};
+use crate::{ArrayEvent, StoredValue};
 
 /// How many items ahead a loop prefetches.
 pub(super) const PREFETCH_DISTANCE: usize = 4;

@@ -19,8 +19,9 @@ use crate::{Cap, ReadError, SectorIndex, StoredValue, Timestamp};
 const MAX_BATCH_AGE: Duration = Duration::from_millis(500);
 /// A batch passes at most this many times its length in sectors that are in memory already.
 const MAX_SKIP_FACTOR: u32 = 4;
-/// The lines share the thread and the sockets of the commits, so under load their batches are this much shorter.
-const BUSY_LINE_BATCH_DIVISOR: usize = 4;
+/// A batch delays the commits and reads that need its thread or its CPU, so under load it is this much shorter
+/// (`journal/commit-path.md`).
+const BUSY_BATCH_DIVISOR: usize = 4;
 
 /// The open reads of one home.
 struct HomeBatch {
@@ -121,6 +122,11 @@ impl<C> VolumeState<C> {
         state.is_attached && state.unavailability.is_none() && state.open_load_count == 0
     }
 
+    fn get_preload_batch_length(&self) -> usize {
+        let divisor = if self.awaited_write_count > 0 { BUSY_BATCH_DIVISOR } else { 1 };
+        self.config.limits.preload_sectors.div_ceil(divisor)
+    }
+
     fn preload_lines(&mut self) {
         let is_busy = self.awaited_write_count > 0;
         // The replies would delay acknowledgments, and under load a line is soon read for its use or its eviction.
@@ -131,8 +137,7 @@ impl<C> VolumeState<C> {
         {
             return;
         }
-        let limit =
-            self.config.limits.preload_sectors.div_ceil(if is_busy { BUSY_LINE_BATCH_DIVISOR } else { 1 });
+        let limit = self.get_preload_batch_length();
         while !Cap::PreloadSectors.mark_if(self.preload.open_line_count >= limit)
             && let Some(sector) = self.preload.lines.pop()
         {
@@ -163,7 +168,7 @@ impl<C> VolumeState<C> {
     }
 
     fn start_home_batch(&mut self, HomeLocation { home, index }: HomeLocation) {
-        let batch_length = self.config.limits.preload_sectors;
+        let batch_length = self.get_preload_batch_length();
         let end = (index.0.saturating_add(batch_length as u32 * MAX_SKIP_FACTOR))
             .min(self.layout.get_home_sector_count());
         let mut batch =

@@ -84,8 +84,8 @@ impl<C> VolumeState<C> {
         Ok(Some(cache))
     }
 
-    /// Direct writes and updates that wait for their read count too. A load that the cache array cannot carry then
-    /// leaves it altogether, instead of keeping it saturated with sectors that are written twice.
+    /// Direct writes and updates that wait for their read count too. Cold sectors then leave the cache array,
+    /// instead of keeping it saturated with sectors that are written twice.
     pub(super) fn has_write_backlog(&self) -> bool {
         Cap::DirectWriteBacklog.mark_if(self.awaited_write_count > self.config.direct_write_backlog)
     }
@@ -95,7 +95,8 @@ impl<C> VolumeState<C> {
         let [target] = &self.scheduler[id].targets[..] else { return false };
         match self.config.write_routing {
             _ if self.corrupt_sectors.contains(SectorIndex(self.sectors[target.entry].sector)) => true,
-            WriteRouting::Automatic => self.has_write_backlog(),
+            // Giving up a line would send a hot sector twice, and prolong the backlog (`journal/commit-path.md`).
+            WriteRouting::Automatic => self.has_write_backlog() && self.sectors[target.entry].line.is_none(),
             WriteRouting::AlwaysCache => false,
             WriteRouting::AlwaysDirect => true,
         }

@@ -62,16 +62,16 @@ fn the_timed_out_writes_of_a_silent_home_are_no_backlog() {
 }
 
 #[test]
-fn a_sector_that_is_written_during_a_backlog_gives_up_its_line() {
+fn a_backlog_sends_only_the_sectors_without_a_line_directly() {
     let mut world = create_world();
     let signer = world.attach_signer();
     world.commit_writes(signer, [40]);
-    for expected_counts in [(12, 0), (22, 1)] {
-        for sector in (0..10).chain([40]) {
+    for expected_counts in [(12, 1), (23, 2)] {
+        for sector in (0..10).chain([40, 41]) {
             world.write(signer, sector);
         }
         world.run_all_arrays(signer);
-        assert_eq!((get_write_counts(&world, signer), world.get_used_line_count()), (expected_counts, 10));
+        assert_eq!((get_write_counts(&world, signer), world.get_used_line_count()), (expected_counts, 11));
     }
 }
 

@@ -4,11 +4,13 @@
 //! A write that wakes a member takes about 30 us. A commit waits for ten, and the volume thread could answer no call
 //! during them. So polling sender threads share them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ramvault_protocol::{EncodeJob, EncodedEntry, Timestamp};
 use ramvault_transport::Transport;
 
+use super::mailbox::WakeFunction;
 use super::senders::{Job, SenderPool};
 
 /// From this many sectors, encoding an entry takes longer than passing it to a sender thread and back.
@@ -71,6 +73,16 @@ impl Dispatcher {
                 }
             }
         };
+    }
+
+    /// A wakeup costs as much as five updates, so the volume thread leaves it to a polling sender.
+    pub fn wake_thread(&self, wake: &WakeFunction) {
+        match self.senders.as_ref().filter(|senders| senders.get_polling_count() > 0) {
+            Some(senders) if senders.has_available_thread() => {
+                senders.submit_job(Job::Wake(Arc::clone(wake)))
+            }
+            _ => wake(),
+        }
     }
 
     pub fn record_finished_small_job(&mut self) {

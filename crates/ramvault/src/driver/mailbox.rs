@@ -43,11 +43,16 @@ pub(super) fn yield_cpu() {
 impl<T> Sender<T> {
     /// Returns the message if the mailbox is closed. Otherwise the receiver gets it, at the latest from `close`.
     pub fn send(&self, message: T) -> Result<(), T> {
+        self.send_and_wake(message, |wake| wake())
+    }
+
+    /// Like `send`. If the receiver sleeps, `start_wake` must make some thread call its argument.
+    pub fn send_and_wake(&self, message: T, start_wake: impl FnOnce(&WakeFunction)) -> Result<(), T> {
         let announce = |state| (state & CLOSED == 0).then(|| (state & !SLEEPING) + MESSAGE);
         let Ok(previous) = self.state.fetch_update(SeqCst, SeqCst, announce) else { return Err(message) };
         assert!(self.queue.send(message).is_ok(), "the receiver waits for every announced message");
         if previous & SLEEPING != 0 {
-            (self.wake)();
+            start_wake(&self.wake);
         }
         Ok(())
     }

@@ -125,6 +125,7 @@ impl Arrays for Network {
                     self.group.transport.finish_send_job(now, job);
                 }
                 ThreadOutput::Job(FinishedJob::Deliver) => reports.finished_delivery_count += 1,
+                ThreadOutput::Job(FinishedJob::Wake) => {}
                 ThreadOutput::Panic(panic) => resume_unwind(panic),
             }
         }
@@ -145,8 +146,9 @@ impl Arrays for Network {
         });
         // The homes go first, because an operation that waits for a read still has its commit ahead.
         for home in self.homes.iter_mut().filter(|home| !home.queued_commands.is_empty()) {
+            let commands = HomeInput::Commands(mem::take(&mut home.queued_commands));
             // The send fails only after a panic, which `receive` reports.
-            let _ = home.inputs.send(HomeInput::Commands(mem::take(&mut home.queued_commands)));
+            let _ = home.inputs.send_and_wake(commands, |wake| self.dispatcher.wake_thread(wake));
         }
         self.group.dispatch_sends(now, &mut self.dispatcher, reports);
     }

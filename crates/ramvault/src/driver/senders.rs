@@ -22,8 +22,10 @@ const POLLING_DURATION: Duration = Duration::from_micros(200);
 pub(super) enum Job {
     Encode(EncodeJob),
     Send(SendJob),
-    /// The only job that is not large: it takes about as long as waking another thread.
+    /// It takes about as long as waking another thread. Only this job and `Wake` are not large.
     SmallSend(SendJob),
+    /// Wakes a home thread.
+    Wake(mailbox::WakeFunction),
     Deliver(Delivery),
 }
 
@@ -32,6 +34,7 @@ pub(super) enum FinishedJob {
     Send(SendJob),
     SmallSend(SendJob),
     Deliver,
+    Wake,
 }
 
 impl Job {
@@ -42,6 +45,10 @@ impl Job {
             Self::Deliver(mut delivery) => {
                 delivery.run();
                 FinishedJob::Deliver
+            }
+            Self::Wake(wake) => {
+                wake();
+                FinishedJob::Wake
             }
             Self::Send(mut job) => {
                 job.run();
@@ -61,7 +68,7 @@ enum Signal {
 }
 
 struct JobQueue {
-    /// At most the entries of the writer's window, one job for each session, and `MAX_OPEN_JOBS` deliveries.
+    /// At most the entries of the writer's window, one job for each session and home thread, and `MAX_OPEN_JOBS` deliveries.
     jobs: (Sender<Job>, Receiver<Job>),
     /// Sleeping threads wait here and not on `jobs`, so a job that a polling thread takes wakes no other.
     signals: (Sender<Signal>, Receiver<Signal>),
@@ -104,6 +111,11 @@ impl SenderPool {
         self.queue.polling_count
     }
 
+    /// A hint that a new job needs no wakeup.
+    pub fn has_available_thread(&self) -> bool {
+        self.queue.available_count.load(SeqCst) > 0
+    }
+
     pub fn submit_job(&self, job: Job) {
         self.queue.jobs.0.send(job).expect("the queue holds its own receiver");
         self.queue.wake_thread_if_needed();
@@ -142,7 +154,7 @@ impl JobQueue {
             let job = self.jobs.1.try_recv().ok();
             let is_idle = job.is_none();
             match job {
-                Some(job @ Job::SmallSend(_)) => {
+                Some(job @ (Job::SmallSend(_) | Job::Wake(_))) => {
                     finish_job(job.run());
                     job_time = Instant::now();
                 }
