@@ -157,7 +157,7 @@ The price is a slower load under traffic. My first guess, page faults, was wrong
 
 ### Throughput
 
-The limit is the volume thread, and its profile is flat cache misses. In thousands per second, single runs of 3 or 4 s with a read cache. Rows with a semicolon are from one VM.
+The limit is the volume thread, and its profile is flat cache misses. In thousands per second, single runs of 3 or 4 s with a read cache. Compare only within a row, or among the last three.
 
 | change | peak updates | uniform reads | 200,000 updates/s: p50, p99 in ms |
 |---|---|---|---|
@@ -172,6 +172,21 @@ The queue's list and the prefetching were not timed by themselves, and the secon
 At 200,000/s a backlog made the hot sectors give up their lines, their direct writes waited for their homes' batches, and that kept the backlog alive. They now stay, which also [saves a slow link](relay.md) a quarter of its bytes.
 
 The targets of 330,000 updates/s, 5 ms at 200,000/s and a million reads/s are missed. They need 3 us per update and 1 us per read of that thread, against 3.5 and 2.2. Sharding `VolumeState` is the remaining lever.
+
+### Result
+
+One run each of the default `up --arrays 64 --sectors 3000000`, with all of the above. No call failed, and no answer was wrong.
+
+| load | result |
+|---|---|
+| 20,000 updates/s for 60 s from the attach | p50 1.0 ms and **p99 3.5 ms** on 9.5 cores. The load took 52 s. Most of its seconds had 2.4 to 3.2 ms, its last eight 3.1 to 5.3, and the seconds after it 1.4 to 2.5 |
+| the same for 8 s with a read cache, and the hot sectors in lines | p99 2.4 ms on 8.4 cores |
+| 3 enclaves of every array paused; killed | slowest call 10.8; 19.1 ms |
+| 200,000 updates/s with a read cache | p50 7.3 ms, p99 15 ms |
+| peak updates; uniform reads | 229,000/s; 428,000/s |
+
+So the main job misses its target: in the first minute the p99 is a cold read during the load, and the load makes that minute worse than a read cache does. Its last seconds probably have few arrays left; they were not traced.
+**Keeping the lines costs a quarter of the peak** once all hot sectors have one, which the rows of 283 and 286 above hid: earlier runs had released their lines. It stays, for the p99 at 200,000/s and on slow links.
 
 ### What failed
 
