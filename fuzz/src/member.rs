@@ -161,7 +161,7 @@ impl Array {
                 (0..SLOT_COUNT).for_each(|index| self.collect_output(index));
             }
             Step::Write { sector, is_discard } => {
-                let body = Arc::new(SecretBytes::zeroed(self.genesis.geometry.body_bytes()));
+                let body = Arc::new(SecretBytes::zeroed(self.genesis.geometry.body_bytes()).into());
                 let write =
                     (get_sector(sector), (!is_discard).then_some(Plaintext { header: [0; 16], body }));
                 self.writer.handle_command(self.now, ArrayCommand::Write { token, writes: [write].into() });

@@ -132,7 +132,7 @@ fn measure_workload(kind: OperationKind, pattern: Pattern, rate: f64, line_count
     let mut driver = Driver {
         state: VolumeState::new(layout, VolumeConfig::default(), Duration::ZERO),
         now: Duration::ZERO,
-        body: Arc::new(SecretBytes::zeroed(4096)),
+        body: Arc::new(SecretBytes::zeroed(4096).into()),
         update_ids: vec![None; OPERATION_COUNT],
         events: Vec::new(),
         home_entry_count: 0,

@@ -3,11 +3,10 @@
 use std::fmt;
 use std::sync::Arc;
 
-use ramvault_codec::SecretBytes;
 use smallvec::SmallVec;
 
 use crate::message::OwnerQuery;
-use crate::{Epoch, Lifecycle, RecordFormat, SectorIndex, Slot, SlotSet};
+use crate::{BodyBytes, Epoch, Lifecycle, RecordFormat, SectorIndex, Slot, SlotSet};
 
 /// The content of one array sector before encryption.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,7 +14,7 @@ pub struct Plaintext {
     /// The volume stores its sector index and version here. The array reads only [`Self::TOMBSTONE_BIT`].
     pub header: [u8; 16],
     /// Exactly `Geometry::body_bytes` long.
-    pub body: Arc<SecretBytes>,
+    pub body: Arc<BodyBytes>,
 }
 
 impl Plaintext {

@@ -5,6 +5,7 @@
 
 mod array_interface;
 mod backoff;
+mod body_bytes;
 mod domain;
 mod gather;
 mod identifiers;
@@ -27,6 +28,7 @@ pub use array_interface::{
     ArrayCommand, ArrayEvent, ArrayProbe, HeaderReport, LabelCheckReport, MemberStates, Plaintext, ReadError,
     StoredValue, Unavailability,
 };
+pub use body_bytes::BodyBytes;
 pub use domain::{DomainId, SlotDomains};
 pub use identifiers::{
     ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,

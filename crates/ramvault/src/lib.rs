@@ -32,6 +32,7 @@
 
 mod addresses;
 mod affinity;
+mod body_pool;
 mod creation;
 mod credential;
 mod driver;

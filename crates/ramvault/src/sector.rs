@@ -1,10 +1,8 @@
 //! A sector as callers read and write it.
 
-use std::sync::Arc;
-
-use ramvault_codec::SecretBytes;
 use ramvault_protocol::volume::{Body, SectorContent, SectorValue, SectorWrite};
 
+use crate::body_pool::allocate_body;
 use crate::{Error, InvalidArgument, SECTOR_BYTES, Version};
 
 /// One version of a sector. Clones share the bytes, and the last one wipes them.
@@ -70,8 +68,5 @@ pub(crate) fn copy_to_body(data: &[u8]) -> Result<Body, Error> {
     if data.len() > SECTOR_BYTES {
         return Err(InvalidArgument::BodyLength { expected: SECTOR_BYTES, actual: data.len() }.into());
     }
-    let mut body = SecretBytes::with_capacity(SECTOR_BYTES);
-    body.extend_from_slice(data);
-    body.append_zeroed(SECTOR_BYTES - data.len());
-    Ok(Arc::new(body))
+    Ok(allocate_body(data))
 }

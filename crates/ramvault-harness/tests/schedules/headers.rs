@@ -60,7 +60,7 @@ fn assert_all_members_have_one_header(script: &Script) {
 /// Writes a tombstone with the header `V2` to `SECTOR`.
 fn write_tombstone(script: &mut Script) {
     let (writer, header) = (script.writer, (Plaintext::TOMBSTONE_BIT | u128::from(V2)).to_le_bytes());
-    let body = SecretBytes::zeroed(script.get_config().geometry.body_bytes()).into();
+    let body = std::sync::Arc::new(SecretBytes::zeroed(script.get_config().geometry.body_bytes()).into());
     let writes = [(SectorIndex(SECTOR), Some(Plaintext { header, body }))].into();
     script.submit(writer, ArrayCommand::Write { token: u64::MAX, writes });
     script.wait_until_stable(writer);

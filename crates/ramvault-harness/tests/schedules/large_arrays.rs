@@ -121,9 +121,9 @@ impl Array {
     }
 
     fn write_sectors(&mut self, sectors: Range<u32>) {
-        let body = Arc::new(SecretBytes::zeroed(self.genesis.geometry.body_bytes()));
+        let body = Arc::new(SecretBytes::zeroed(self.genesis.geometry.body_bytes()).into());
         for sector in sectors {
-            let value = Plaintext { header: [1; 16], body: body.clone() };
+            let value = Plaintext { header: [1; 16], body: Arc::clone(&body) };
             self.token_count += 1;
             let writes = [(SectorIndex(sector), Some(value))].into_iter().collect();
             self.writer.handle_command(self.now, ArrayCommand::Write { token: self.token_count, writes });
@@ -248,7 +248,7 @@ fn large_arrays_keep_every_write_under_link_failures_and_restarts() {
         let sector_count = if seed % 4 == 3 { 1 << 18 } else { 8000 };
         let config = WriterConfig { late_member_margin: 0, ..WriterConfig::default() };
         let mut array = Array::start_with(sector_count, Geometry::STANDARD, config);
-        let body = Arc::new(SecretBytes::zeroed(4096));
+        let body = Arc::new(SecretBytes::zeroed(4096).into());
         let (mut headers, mut last_token) = (vec![0; 8000], 0);
         for step in 1..=25u8 {
             let failed_links: [[bool; 14]; 14] = {
@@ -261,7 +261,7 @@ fn large_arrays_keep_every_write_under_link_failures_and_restarts() {
                 headers[sector] = step;
                 array.token_count += 1;
                 last_token = array.token_count;
-                let value = Plaintext { header: [step; 16], body: body.clone() };
+                let value = Plaintext { header: [step; 16], body: Arc::clone(&body) };
                 let writes = [(SectorIndex(sector as u32), Some(value))].into_iter().collect();
                 array.writer.handle_command(array.now, ArrayCommand::Write { token: last_token, writes });
             }

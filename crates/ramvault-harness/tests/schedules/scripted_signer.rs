@@ -72,7 +72,7 @@ impl Signer {
     pub fn submit_write(&mut self, version: VolumeVersion, counter: u8) -> usize {
         let mut body = SecretBytes::zeroed(self.volume.get_layout().body_bytes());
         body[0] = counter;
-        let (body, expected_version) = (Some(Arc::new(body)), Some(version));
+        let (body, expected_version) = (Some(Arc::new(body.into())), Some(version));
         self.submit(Operation::Write(SectorWrite { sector: SECTOR.into(), body, expected_version }))
     }
 

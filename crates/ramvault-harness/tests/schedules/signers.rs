@@ -166,8 +166,8 @@ fn a_fenced_signer_keeps_no_plaintext_for_a_home_that_it_cannot_reach() {
     let mut signer = Signer::attach_with_config(&mut cluster, config);
     signer.update_counter(&mut cluster, 1);
     cluster.isolate(&signer.get_writers()[..1]);
-    let body = Arc::new(SecretBytes::zeroed(signer.volume.get_layout().body_bytes()));
-    let write = SectorWrite { sector: SECTOR.into(), body: Some(body.clone()), expected_version: None };
+    let body = Arc::new(SecretBytes::zeroed(signer.volume.get_layout().body_bytes()).into());
+    let write = SectorWrite { sector: SECTOR.into(), body: Some(Arc::clone(&body)), expected_version: None };
     let write = signer.submit(Operation::Write(write));
     assert_eq!(signer.wait_for_result(&mut cluster, write, Duration::from_millis(100)), None);
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use ramvault_codec::SecretBytes;
+use crate::BodyBytes;
 use serde::{Deserialize, Serialize};
 
 use super::{ExportCommand, ExportStatus, VolumeError};
@@ -13,7 +13,7 @@ use crate::{Epoch, Lifecycle};
 pub const MAX_BATCH_SECTORS: usize = crate::MAX_ENTRY_WRITES;
 
 /// One sector's bytes, exactly `VolumeLayout::body_bytes` long. The last reference wipes them.
-pub type Body = Arc<SecretBytes>;
+pub type Body = Arc<BodyBytes>;
 
 /// Identifies one write. A sector's versions increase, also across signers, and never repeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -155,7 +155,7 @@ impl<C> VolumeState<C> {
             lock_scan_time: None,
             delayed_operations: Vec::new(),
             recovery_deadline: None,
-            zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes())),
+            zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes()).into()),
             commands: (0..layout.array_count()).rev().map(|array| (array, ArrayCommand::Probe)).collect(),
             completions: VecDeque::new(),
             counters: VolumeCounters::default(),

@@ -143,7 +143,8 @@ mod tests {
         let cipher = SectorCipher::new(&DataKey::from_bytes([1; 32]), [2; 32], geometry);
         let header_cipher = HeaderCipher::new(&DataKey::from_bytes([1; 32]), [2; 32]);
         let encoder = Arc::new(Encoder { geometry, cipher, header_cipher, code: ErasureCode::new(geometry) });
-        let value = Plaintext { header: [3; 16], body: Arc::new(SecretBytes::zeroed(geometry.body_bytes())) };
+        let value =
+            Plaintext { header: [3; 16], body: Arc::new(SecretBytes::zeroed(geometry.body_bytes()).into()) };
         let writes: Arc<[_]> =
             [(SectorIndex(9), Some(value.clone())), (SectorIndex(4), None), (SectorIndex(7), Some(value))]
                 .into();

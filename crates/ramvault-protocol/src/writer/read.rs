@@ -475,7 +475,7 @@ impl ArrayWriter {
     fn find_tombstone(&self, gather: &Gather, index: usize) -> Option<StoredValue> {
         let header = decrypt_header(&self.encoder.header_cipher, gather, index)?;
         (u128::from_le_bytes(header) & Plaintext::TOMBSTONE_BIT != 0).then(|| {
-            let body = Arc::new(SecretBytes::zeroed(self.geometry.body_bytes()));
+            let body = Arc::new(SecretBytes::zeroed(self.geometry.body_bytes()).into());
             StoredValue::Written(Plaintext { header, body })
         })
     }
@@ -496,7 +496,7 @@ impl ArrayWriter {
                     return cipher.decrypt_label(id, stripe).ok().map(StoredValue::Label);
                 }
                 let (header, body) = cipher.decrypt(id, stripe).ok()?;
-                Some(StoredValue::Written(Plaintext { header, body: Arc::new(body) }))
+                Some(StoredValue::Written(Plaintext { header, body: Arc::new(body.into()) }))
             }
         }
     }

@@ -21,8 +21,11 @@ fn create_unavailable_error(array: ArrayName) -> VolumeError {
 fn invalid_arguments_are_refused_and_send_nothing() {
     let mut world = World::new(128, 2, 64, VolumeConfig::default());
     let signer = world.attach_signer();
-    let short =
-        SectorWrite { sector: 0, body: Some(Arc::new(SecretBytes::zeroed(7))), expected_version: None };
+    let short = SectorWrite {
+        sector: 0,
+        body: Some(Arc::new(SecretBytes::zeroed(7).into())),
+        expected_version: None,
+    };
     let cases = [
         (world.read(signer, 128), InvalidArgument::SectorOutOfRange { sector: 128, capacity: 128 }),
         (

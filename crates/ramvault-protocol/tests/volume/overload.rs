@@ -84,8 +84,11 @@ impl Load {
             return self.tally.refusal_count += 1;
         }
         let sector = self.call_count * 2_654_435_761 % u64::from(SECTOR_COUNT);
-        let write =
-            SectorWrite { sector, body: Some(Arc::new(SecretBytes::zeroed(8))), expected_version: None };
+        let write = SectorWrite {
+            sector,
+            body: Some(Arc::new(SecretBytes::zeroed(8).into())),
+            expected_version: None,
+        };
         let operation = if self.is_reading { Operation::Read { sector } } else { Operation::Write(write) };
         self.state.submit_with_deadline(self.now, operation, timeout.map(|timeout| self.now + timeout), ());
     }

@@ -96,7 +96,7 @@ impl World {
     /// Every body is unique, so the checker can tell which write stored it.
     pub fn create_body(&mut self) -> Body {
         self.body_count += 1;
-        Arc::new(SecretBytes::from_slice(&self.body_count.to_le_bytes()))
+        Arc::new(SecretBytes::from_slice(&self.body_count.to_le_bytes()).into())
     }
 
     pub fn create_write(&mut self, sector: u64, expected_version: Option<VolumeVersion>) -> SectorWrite {

@@ -4,12 +4,14 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ramvault_protocol::{ArrayCommand, Timestamp};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, StoredValue, Timestamp};
 
 use super::array::Reports;
 use super::group::ArrayGroup;
 use super::mailbox;
 use super::network::ThreadOutput;
+use crate::SECTOR_BYTES;
+use crate::body_pool::allocate_body;
 
 pub(super) enum HomeInput {
     Commands(Vec<(usize, ArrayCommand)>),
@@ -44,6 +46,14 @@ impl HomeThread {
     }
 
     fn send_reports(&self, reports: &mut Reports) {
+        // The copy and its page fault stay off the volume thread.
+        for (_, event) in &mut reports.events {
+            if let ArrayEvent::Read { result: Ok(StoredValue::Written(plaintext)), .. } = event
+                && plaintext.body.len() == SECTOR_BYTES
+            {
+                plaintext.body = allocate_body(&plaintext.body);
+            }
+        }
         if !reports.is_empty() {
             // The send fails only while the volume stops.
             let _ = self.outputs.send(ThreadOutput::Reports(mem::take(reports)));

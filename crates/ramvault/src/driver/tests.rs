@@ -160,8 +160,8 @@ fn check_schedules(max_open_operations: usize, should_fail_on_write: bool, test:
     shuttle::Runner::new(prioritized, create_config()).run(run_schedule);
 }
 
-fn create_body() -> Arc<SecretBytes> {
-    Arc::new(SecretBytes::zeroed(BODY_BYTES))
+fn create_body() -> ramvault_protocol::volume::Body {
+    Arc::new(SecretBytes::zeroed(BODY_BYTES).into())
 }
 
 fn submit_write(driver: &Driver, sector: u64) -> OutcomeReceiver {

@@ -107,7 +107,7 @@ impl Cluster {
         let create_plaintext = |value: u64| {
             let mut body = SecretBytes::zeroed(self.config.geometry.body_bytes());
             body[..8].copy_from_slice(&value.to_le_bytes());
-            Plaintext { header: u128::from(value).to_le_bytes(), body: Arc::new(body) }
+            Plaintext { header: u128::from(value).to_le_bytes(), body: Arc::new(body.into()) }
         };
         let writes = writes
             .iter()

@@ -183,6 +183,6 @@ impl ReferenceLog {
         self.code.encode(&stripe, &mut write.shards.chunks_mut(2 * shard_bytes).collect::<Vec<_>>());
         write.known_shards = u32::MAX;
         let (header, body) = self.cipher.decrypt(id, stripe).expect("a writer's stripe must decrypt");
-        write.plaintext = Some(Plaintext { header, body: body.into() });
+        write.plaintext = Some(Plaintext { header, body: std::sync::Arc::new(body.into()) });
     }
 }

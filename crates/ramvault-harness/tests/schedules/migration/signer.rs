@@ -138,7 +138,8 @@ impl Signer {
             self.connection.wait_for(|state| Some(state.get_layout().body_bytes())).await,
         );
         body[..4].copy_from_slice(&counter.to_le_bytes());
-        let write = SectorWrite { sector, body: Some(Arc::new(body)), expected_version: Some(expected) };
+        let write =
+            SectorWrite { sector, body: Some(Arc::new(body.into())), expected_version: Some(expected) };
         let Outcome::Written(version) = self.call(Operation::Write(write)).await? else {
             panic!("a write gave no version")
         };

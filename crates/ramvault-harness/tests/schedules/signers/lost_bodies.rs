@@ -189,7 +189,7 @@ fn a_restore_passes_a_lost_body_while_a_further_member_is_dead() {
     let mut predecessor = Signer::attach(&mut cluster);
     let (kept_sector, body_bytes) = (u64::from(SECTOR) + 5, predecessor.volume.get_layout().body_bytes());
     for sector in [SECTOR.into(), kept_sector] {
-        let body = Some(SecretBytes::zeroed(body_bytes).into());
+        let body = Some(std::sync::Arc::new(SecretBytes::zeroed(body_bytes).into()));
         let write =
             predecessor.submit(Operation::Write(SectorWrite { sector, body, expected_version: None }));
         let Some(Ok(Outcome::Written(version))) =

@@ -23,7 +23,7 @@ impl Wallet {
         let mut body = SecretBytes::zeroed(body_bytes);
         body[..8].copy_from_slice(&(self.write_index as u64).to_le_bytes());
         body[8..16].copy_from_slice(&self.balance.to_le_bytes());
-        Arc::new(body)
+        Arc::new(body.into())
     }
 
     pub fn decode(body: &Body) -> Self {

@@ -1,0 +1,253 @@
+//! Keeps the bodies of this process in huge pages (`journal/preload.md`).
+//!
+//! The kernel frees a killed process's memory before it closes its sockets, so a standby's takeover waits for each page.
+
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, Sender};
+use memmap2::{MmapMut, MmapRaw};
+use ramvault_codec::{SecretBytes, wipe};
+use ramvault_protocol::BodyBytes;
+use ramvault_protocol::volume::Body;
+use rustix::mm::{Advice, madvise};
+
+use crate::SECTOR_BYTES;
+
+const BLOCK_BYTES: usize = 32 << 20;
+const MAX_PREFAULTED_BLOCKS: usize = 4;
+/// 64 MiB. The memory of further free slots returns to the system.
+const MAX_FREE_SLOTS: usize = 16_384;
+/// Surplus slots accumulate for this long, so that adjacent ones share a system call.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(100);
+
+static POOL: LazyLock<BodyPool> = LazyLock::new(|| BodyPool::new(MAX_FREE_SLOTS));
+
+/// Returns `data`, which has at most `SECTOR_BYTES`, padded with zeros to a sector.
+pub(crate) fn allocate_body(data: &[u8]) -> Body {
+    POOL.allocate_body(data)
+}
+
+/// `SECTOR_BYTES` of `block`, from `offset`. No two slots overlap. The last slot of a block unmaps it.
+struct Slot {
+    block: Arc<MmapRaw>,
+    offset: usize,
+}
+
+#[allow(unsafe_code)]
+impl Slot {
+    fn get_pointer(&self) -> *mut u8 {
+        self.block.as_mut_ptr().wrapping_add(self.offset)
+    }
+
+    fn get_bytes(&self) -> &[u8] {
+        // SAFETY: `block` keeps the range mapped, and only this slot refers to it.
+        unsafe { std::slice::from_raw_parts(self.get_pointer(), SECTOR_BYTES) }
+    }
+
+    fn get_bytes_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as in `get_bytes`, and `self` is borrowed exclusively.
+        unsafe { std::slice::from_raw_parts_mut(self.get_pointer(), SECTOR_BYTES) }
+    }
+
+    /// Returns the pages that lie wholly inside `slots` to the system.
+    fn release_slots(mut slots: Vec<Self>) {
+        slots.sort_unstable_by_key(Self::get_pointer);
+        let page_bytes = rustix::param::page_size();
+        for block_slots in slots.chunk_by(|left, right| Arc::ptr_eq(&left.block, &right.block)) {
+            let block = &block_slots[0].block;
+            // Otherwise khugepaged would fill the released ranges again.
+            block.advise(memmap2::Advice::NoHugePage).ok();
+            for run in block_slots.chunk_by(|left, right| left.offset + SECTOR_BYTES == right.offset) {
+                let start = run[0].offset.next_multiple_of(page_bytes);
+                let end = (run[0].offset + run.len() * SECTOR_BYTES) / page_bytes * page_bytes;
+                let (address, length) =
+                    (block.as_mut_ptr().wrapping_add(start).cast(), end.saturating_sub(start));
+                // SAFETY: the range is page-aligned and inside `run`, whose slots this function owns.
+                let discard_pages = |advice| unsafe { madvise(address, length, advice) };
+                // Linux before 5.18 has only the second advice, which fails for locked pages.
+                discard_pages(Advice::LinuxDontneedLocked)
+                    .or_else(|_| discard_pages(Advice::LinuxDontNeed))
+                    .ok();
+            }
+        }
+    }
+}
+
+/// `slot` is `None` only during the drop.
+struct PooledBody {
+    slot: Option<Slot>,
+    pool: &'static BodyPool,
+}
+
+impl AsRef<[u8]> for PooledBody {
+    fn as_ref(&self) -> &[u8] {
+        self.slot.as_ref().map_or(&[], Slot::get_bytes)
+    }
+}
+
+impl Drop for PooledBody {
+    fn drop(&mut self) {
+        if let Some(mut slot) = self.slot.take() {
+            wipe(slot.get_bytes_mut());
+            self.pool.free_slot(slot);
+        }
+    }
+}
+
+fn map_block() -> Option<MmapMut> {
+    let block = MmapMut::map_anon(BLOCK_BYTES).ok()?;
+    // A kernel without transparent huge pages refuses the advice.
+    block.advise(memmap2::Advice::HugePage).ok();
+    Some(block)
+}
+
+/// `MADV_POPULATE_WRITE` would hold the lock of the address space, and so stall the other threads' allocators.
+fn map_resident_block() -> Option<MmapMut> {
+    let mut block = map_block()?;
+    block.chunks_mut(SECTOR_BYTES).for_each(|bytes| wipe(&mut bytes[..1]));
+    Some(block)
+}
+
+#[derive(Default)]
+struct UnusedMemory {
+    /// The first unused slot of the newest block.
+    next_slot: Option<Slot>,
+    started_block_count: usize,
+    /// In a virtual machine, a huge page's first fault can take milliseconds, so other threads take it in advance.
+    prefault_threads: Vec<JoinHandle<Option<MmapMut>>>,
+}
+
+impl UnusedMemory {
+    /// Returns the first slot of a new block. It never waits for a prefault.
+    fn start_block(&mut self) -> Option<Slot> {
+        let finished_thread = self.prefault_threads.extract_if(.., |thread| thread.is_finished()).next();
+        let block = finished_thread.and_then(|thread| thread.join().ok()?).or_else(map_block)?;
+        // A program with few bodies gets no block in advance.
+        for _ in self.prefault_threads.len()..self.started_block_count.min(MAX_PREFAULTED_BLOCKS) {
+            let builder = std::thread::Builder::new().name("ramvault-pool".into());
+            self.prefault_threads.extend(builder.spawn(map_resident_block));
+        }
+        self.started_block_count += 1;
+        Some(Slot { block: Arc::new(block.into()), offset: 0 })
+    }
+}
+
+#[derive(Default)]
+struct Surplus {
+    slots: Vec<Slot>,
+    has_thread: bool,
+}
+
+/// Every slot that it holds is all zeros.
+struct BodyPool {
+    free_sender: Sender<Slot>,
+    free_receiver: Receiver<Slot>,
+    unused: Mutex<UnusedMemory>,
+    surplus: Mutex<Surplus>,
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl BodyPool {
+    fn new(max_free_slots: usize) -> Self {
+        let (free_sender, free_receiver) = crossbeam_channel::bounded(max_free_slots);
+        Self { free_sender, free_receiver, unused: Mutex::default(), surplus: Mutex::default() }
+    }
+
+    fn allocate_body(&'static self, data: &[u8]) -> Body {
+        let Some(mut slot) = self.free_receiver.try_recv().ok().or_else(|| self.take_unused_slot()) else {
+            // A resource limit that refuses a block may still allow one body.
+            let mut bytes = SecretBytes::zeroed(SECTOR_BYTES);
+            bytes[..data.len()].copy_from_slice(data);
+            return Arc::new(bytes.into());
+        };
+        slot.get_bytes_mut()[..data.len()].copy_from_slice(data);
+        Arc::new(BodyBytes::Pooled(Box::new(PooledBody { slot: Some(slot), pool: self })))
+    }
+
+    /// It does not touch the slot, so no page fault holds the lock.
+    fn take_unused_slot(&self) -> Option<Slot> {
+        let mut unused = lock_mutex(&self.unused);
+        let slot = unused.next_slot.take().or_else(|| unused.start_block())?;
+        let offset = slot.offset + SECTOR_BYTES;
+        unused.next_slot = (offset < BLOCK_BYTES).then(|| Slot { block: Arc::clone(&slot.block), offset });
+        Some(slot)
+    }
+
+    /// The volume thread frees a whole volume, so the system calls for the surplus run on another thread.
+    fn free_slot(&'static self, slot: Slot) {
+        let Err(error) = self.free_sender.try_send(slot) else { return };
+        let mut surplus = lock_mutex(&self.surplus);
+        surplus.slots.push(error.into_inner());
+        if !surplus.has_thread {
+            let builder = std::thread::Builder::new().name("ramvault-pool".into());
+            surplus.has_thread = builder.spawn(|| self.release_surplus()).is_ok();
+        }
+    }
+
+    fn release_surplus(&self) {
+        loop {
+            std::thread::sleep(RELEASE_INTERVAL);
+            let mut surplus = lock_mutex(&self.surplus);
+            if surplus.slots.is_empty() {
+                surplus.has_thread = false;
+                return;
+            }
+            let slots = std::mem::take(&mut surplus.slots);
+            drop(surplus);
+            Slot::release_slots(slots);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    fn create_pool(max_free_slots: usize) -> &'static BodyPool {
+        Box::leak(Box::new(BodyPool::new(max_free_slots)))
+    }
+
+    #[test]
+    fn the_last_reference_wipes_a_slot_and_the_next_body_reuses_it() {
+        let pool = create_pool(1);
+        let body = pool.allocate_body(&[7; SECTOR_BYTES]);
+        let (address, clone) = (body.as_ptr(), Arc::clone(&body));
+        drop(body);
+        assert_eq!(clone[..], [7; SECTOR_BYTES]);
+        drop(clone);
+        let body = pool.allocate_body(&[]);
+        assert_eq!((body.as_ptr(), &body[..]), (address, &[0; SECTOR_BYTES][..]));
+    }
+
+    #[test]
+    fn surplus_slots_return_to_the_system_and_live_bodies_keep_their_bytes() {
+        const SLOTS_PER_BLOCK: usize = BLOCK_BYTES / SECTOR_BYTES;
+        let pool = create_pool(0);
+        let mut bodies =
+            Vec::from_iter((0..=SLOTS_PER_BLOCK).map(|index| pool.allocate_body(&index.to_le_bytes())));
+        let freed_address = bodies[50].as_ptr() as u64;
+        bodies = bodies.into_iter().step_by(100).collect();
+        while lock_mutex(&pool.surplus).has_thread {
+            std::thread::sleep(RELEASE_INTERVAL);
+        }
+        for (index, body) in bodies.iter().enumerate() {
+            assert!(body.starts_with(&(index * 100).to_le_bytes()), "body {index} has changed");
+        }
+        // Only root can open `/proc/self/pagemap` of a process that the library has made non-dumpable.
+        rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::Dumpable).unwrap();
+        let pagemap = std::fs::File::open("/proc/self/pagemap").unwrap();
+        let is_resident = |address: u64| {
+            let mut entry = [0; 8];
+            pagemap.read_exact_at(&mut entry, address / rustix::param::page_size() as u64 * 8).unwrap();
+            u64::from_ne_bytes(entry) >> 63 == 1
+        };
+        assert!(is_resident(bodies[0].as_ptr() as u64) && !is_resident(freed_address));
+    }
+}
