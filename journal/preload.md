@@ -29,6 +29,31 @@ The first seconds gain most, probably because the lines now load under traffic. 
 ## Misses and costs
 
 - The load took 28.6 and 27.0 s on an idle volume, against a goal of 15 s. The window probably stays near two batches, because a batch's own jitter counts as a queue. Ignoring 1 ms of delay was written and not measured, so it was left out: it would trade the callers' p99 for speed.
-- Each body is its own allocation, so glibc grows its arenas with one `mprotect` and one page fault per sector.
-- A killed signer's sockets close [1.5 s late](takeover.md).
+- Each body was its own allocation, so glibc grew its arenas with one `mprotect` and one page fault per sector, and a killed signer's sockets closed [1.5 s late](takeover.md). The next section fixes that.
 - With 3 members of every array killed during the load, one run had no error, and a p99 of 25 ms.
+
+## Bodies in huge pages
+
+All figures are from the same 32 vCPUs at a load average of 47 to 89, with the development profile (`opt-level = 2`). First, a C program touched 12 GiB and was killed, one run each:
+
+| pages | kill to its socket's close | the same with `mlockall(ONFAULT)` | time to touch |
+|---|---|---|---|
+| small | 2.5 s | 3.2 s | 16 s |
+| `MADV_HUGEPAGE` | 75 ms | 76 ms | 25 s |
+
+| question | options | choice |
+|---|---|---|
+| Which memory? | A global allocator is the application's choice. `Bytes::from_owner` is immutable, so it cannot wipe or reuse one body. Leaked `&'static mut` slices are safe, but never unmap | Slots of 32 MiB mappings, in `body_pool.rs`, with three `unsafe` expressions. `SecretBytes`, and so the enclave, is unchanged |
+| Which bodies? | Only the loaded ones would leave the blocks half empty beside a growing heap | Every body that a home thread reads or a caller writes. Those that the volume thread reads from the cache array stay on the heap |
+| How does memory return? | By whole blocks: the lines that outlive a fall back would pin nearly all | Beyond 64 MiB of free slots, a thread discards their pages. The kernel may split a partly discarded huge page only under pressure |
+| Who takes the first fault? | The thread that copies the body. Other threads, up to four blocks ahead | The latter. A huge fault took about 4 ms above, probably because this virtual machine reports free huge pages to its host |
+
+`time_takeover`, 1 million sectors, 16 homes, alternating runs. CPU time covers both signers.
+
+| bodies | kill to exit, ms | kill to first commit, ms | load, s | CPU, s | p99 at 5,000 updates/s from the attach on, ms |
+|---|---|---|---|---|---|
+| heap, five runs | 1,200 to 1,400 | 1,300 to 1,600 | 6.2, 14.9, 7.2, 8.5, 13.9 | 13.3 to 14.8 | 19, 28 |
+| pool without prefault | 154, 227, 147 | 316, 419, 307 | 12.5, 16.5, 12.8 | 14.3, 12.7, 13.7 | 51 |
+| pool | 145, 158, 195 | 277, 352, 415 | 5.6, 12.4, 13.3 | 19.2, 14.2, 15.7 | 38, 22 |
+
+The guess that the pool would make the load faster or cheaper was not confirmed. The machine's noise hides any effect on the load time and the p99, so both need a quiet machine. While 60,000 sectors (234 MiB) took 359,000 updates, the signer's huge pages stayed at 352 MiB.
