@@ -56,7 +56,8 @@ pub(crate) struct SlotDialer {
     /// Whether a message found no session since the last dial.
     pub(crate) has_traffic: bool,
     pub(crate) last_refusal: Option<Refusal>,
-    /// Whether a message found neither a session nor a hint for its key, since the last request for hints.
+    /// Whether a message has found no channel since the last request for hints, and either no hint for its key or
+    /// another member in its slot.
     pub(crate) needs_hints: bool,
     pub(crate) next_hint_request: Timestamp,
     pub(crate) hint_request_count: usize,

@@ -58,10 +58,11 @@ impl EndpointMut<'_> {
     /// Call when a message for `slot`, and for `key` if it names one, has no channel.
     #[cold]
     fn arrange_dial(&mut self, now: Timestamp, slot: Slot, key: Option<NodeKey>) {
+        let has_other_member = self.is_connected(slot);
         let dialer = &mut self.state.dialers[slot.index()];
         let hint = key.and_then(|key| dialer.find_hint(key)).cloned();
         dialer.has_traffic = true;
-        dialer.needs_hints |= hint.is_none();
+        dialer.needs_hints |= hint.is_none() || has_other_member;
         if self.state.own_slot == Some(slot) {
             // A candidate dials the incumbent. The slot's configured address is its own.
             // A hint to another address names a standby, which has replaced the member at `incumbent_address`.
@@ -69,7 +70,7 @@ impl EndpointMut<'_> {
             dialer.requested_address =
                 remote_hint.or(self.state.incumbent_address.as_ref()).or(hint.as_ref()).cloned();
         } else if let Some(address) = hint.or_else(|| dialer.configured_address.clone())
-            && self.is_connected(slot)
+            && has_other_member
             && (!self.state.has_channel_at(slot, &address) || self.poll_listener_check(now, slot, &address))
         {
             // Another member holds the slot's channel, and the expected one may be elsewhere.
@@ -127,7 +128,8 @@ impl EndpointMut<'_> {
         }
     }
 
-    /// The host can drop a hint, and nothing else would fetch it again.
+    /// The host can drop a hint, and nothing else would fetch it again. It can also drop the `CLOSE` of the slot's
+    /// earlier member, whose channel then takes every dial of that enclave. A record on it elicits another `CLOSE`.
     pub(super) fn request_missing_hints(&mut self, now: Timestamp, slot: Slot) {
         let dialer = &mut self.state.dialers[slot.index()];
         if now < dialer.next_hint_request || !std::mem::take(&mut dialer.needs_hints) {
@@ -136,7 +138,9 @@ impl EndpointMut<'_> {
         dialer.next_hint_request = now + HINT_REQUEST_INTERVAL;
         dialer.hint_request_count += 1;
         let mut members = self.state.routes.iter().filter(|route| route.remote.slot.is_some());
-        if let Some(route) = members.nth(dialer.hint_request_count % members.clone().count().max(1)) {
+        let next_member = members.nth(dialer.hint_request_count % members.clone().count().max(1));
+        let other_slot_member = next_member.filter(|route| route.remote.slot != Some(slot));
+        for route in self.state.iter_slot_routes(slot).chain(other_slot_member) {
             self.shared.links.send_value(route.channel, kind::HINT_REQUEST, &());
         }
     }

@@ -1,6 +1,7 @@
 //! Members end and start at random in shared enclaves, while the host damages frames and connections.
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ramvault_channel::{BootKey, LocalNode};
@@ -78,4 +79,32 @@ fn run_seed(seed: u64) {
 fn every_message_has_its_own_sender_and_receiver_and_all_members_reconnect() {
     let seed_count = std::env::var("RAMVAULT_FUZZ_SEEDS").map_or(3, |text| text.parse().unwrap());
     (0..seed_count).for_each(run_seed);
+}
+
+/// The member ends before the client's `ACCEPT` of its offer arrives, and the host drops the one `CLOSE` that answers.
+#[test]
+fn a_client_reaches_the_next_member_although_it_has_a_channel_to_one_that_has_ended() {
+    let proxy = Proxy::new(0.0);
+    let mut network = Network::start_behind(&proxy);
+    let [mut array, other_array] = [(); 2].map(|()| network.add_array());
+    network.advance_time(Duration::from_secs(1));
+    let client = network.add_node(LocalNode::client(&network.keys.credential_key), None, Vec::new());
+    let [id, other_id] = [&array, &other_array].map(|array| network.add_client_endpoint(client, array));
+    let get_status = |network: &mut Network| network.get_node(0).get_endpoint().get_status();
+    let sent_bytes = get_status(&mut network).counters.sent_bytes;
+    network.run_iteration();
+    network.get_node(client).is_paused = true;
+    network.wait_until(|network| get_status(network).counters.sent_bytes > sent_bytes);
+    (network.get_node(0).is_paused, network.get_node(client).is_paused) = (true, false);
+    network.wait_until(|network| network.count_channels(client, id) == SLOT_COUNT);
+
+    proxy.is_dropping.store(true, Ordering::SeqCst);
+    replace_member(&mut network, &mut array, 0);
+    network.get_node(0).is_paused = false;
+    network.advance_time(Duration::from_millis(500));
+    proxy.is_dropping.store(false, Ordering::SeqCst);
+    network.wait_until(|network| network.count_channels(client, other_id) == SLOT_COUNT);
+    network.advance_time(Duration::from_secs(2));
+    let transmit = create_transmit(Destination::Member(Slot(0), array.keys[0]), 1, 0);
+    network.wait_until(|network| network.send_from(client, id, &transmit));
 }
