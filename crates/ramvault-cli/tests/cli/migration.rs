@@ -357,7 +357,10 @@ fn check_replacement_after_loss(lost_array: usize) {
     let mut command = create_migration(&source, &target);
     assert_success(command.args(["--force", "--failed-target"]).arg(failed.directory()).output().unwrap());
     assert_eq!(get_refusing_lifecycle(&try_attach(&source).unwrap_err()), get_retirement(&target));
-    failed.attach_with_options(Options::default()).unwrap_err();
+    let error = failed.attach_with_options(Options::default()).unwrap_err();
+    if lost_array < failed.cluster().get_addresses().homes.len() {
+        assert!(matches!(get_refusing_lifecycle(&error), Lifecycle::Importing { .. }));
+    }
     for cluster in [&source, &failed] {
         assert_success(cluster.run(&["down", "--yes"]));
     }
