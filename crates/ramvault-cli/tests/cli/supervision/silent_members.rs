@@ -33,10 +33,12 @@ pub fn list_slots(cluster: &TestCluster, host: &str) -> Vec<usize> {
     slots.iter().filter(|id| id.array == 0).map(|id| id.slot.into()).collect()
 }
 
-/// Returns the members of every array, those of the home first.
+/// Returns each enclave once, those of the home first. A second SIGKILL could find no process.
 pub fn list_pids(cluster: &TestCluster, host: &str) -> Vec<u32> {
     let slots = cluster.cluster().get_layout().get_host_slots(host);
-    slots.iter().map(|id| cluster.get_pid(id.array, id.slot.into())).collect()
+    let (pids, mut seen_pids) =
+        (slots.iter().map(|id| cluster.get_pid(id.array, id.slot.into())), std::collections::BTreeSet::new());
+    pids.filter(|&pid| seen_pids.insert(pid)).collect()
 }
 
 /// From its next start, `host` has no memory for a successor.
