@@ -29,3 +29,11 @@ Three of the four members that supplied a write had corrupt headers, two of them
 The vote stays. The oracle accepts a wrong header only if it is byte for byte that of a cell with a bad tag, and its sector is corrupt beyond the fault limit.
 
 Test: `a_corrupt_header_that_catch_up_has_copied_is_never_returned`.
+
+## Beside members of protocol version 5
+
+Found by the simulator, in 3 of 250,000 seeds on fc328dae: 40003969, 40046517 and 40133421.
+
+Every verified answer came without a header, so the vote fell back to the one damaged cell, within the fault limit. That fallback now applies only if no answer is verified, or the write does not decode.
+
+**Test.** `catch_up_copies_no_corrupt_header_of_a_write_that_decodes_without_it`. Its first form passed without the fix, because the write decoded without the damaged holder's answer, or that holder had repaired its cell.

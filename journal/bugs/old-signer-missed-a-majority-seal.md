@@ -26,3 +26,8 @@
 - A signer of 0.3.0 reads a recovered home's tombstones as `Corrupt`, and calls a recoverable array `Lost`. Both are refusals, which only an upgrade of the signer ends.
 
 **Tests.** `schedules/majority_seal/old_signers.rs`. Three of its five failed before the fix.
+
+## Open: an old signer cannot attach beside a lost line
+
+Seed 40159453 on fc328dae fails with `durability`. A majority seal lost one line's body, and its signer was fenced before its rewrite committed. The next signer attached by that line's header. The one after it had protocol version 5, which drops headers, so its attach failed as `Corrupt`, and with it a call on another sector.
+The oracle exempts such a signer only for the lost sector itself, and was left so. No other data is lost, and a signer of this release attaches.

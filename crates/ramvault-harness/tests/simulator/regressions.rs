@@ -476,6 +476,31 @@ fn an_empty_entry_commits_after_the_majority_seal_of_an_idle_array() {
     assert!(cluster.run_until(Duration::from_secs(3), |cluster| cluster.is_stable(writer, token)));
 }
 
+/// Members of protocol version 5 supply intact shards without a header.
+#[test]
+fn catch_up_copies_no_corrupt_header_of_a_write_that_decodes_without_it() {
+    let version_5_slots = (2..6).map(Slot).collect();
+    let mut cluster = Cluster::new(ClusterConfig { version_5_slots, ..ClusterConfig::new(4, 2) });
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    let (late_member, holder) = (members[0], members[1]);
+    let isolation = cluster.isolate(&[late_member]);
+    cluster.write(writer, 0, 1);
+    cluster.run_for(Duration::from_millis(50));
+    cluster.kill(writer);
+    cluster.corrupt(holder, 0, Corruption::FlipHeaderBit(0));
+    // The holder cannot repair its cell, and no decode happens without its answer.
+    let silent_members = [members[4], members[5]];
+    cluster.drop_messages(move |envelope| match envelope.get_kind() {
+        FetchReply => envelope.to == holder,
+        CatchUpReply => silent_members.contains(&envelope.from),
+        _ => false,
+    });
+    cluster.remove_rule(isolation);
+    cluster.wait_until("the member has caught up", |cluster| {
+        list_versions(cluster, late_member, ShardLocation::Table) == [Version(1)]
+    });
+}
+
 #[test]
 fn a_successor_does_not_copy_a_corrupt_header_from_the_log() {
     let mut cluster = Cluster::new(ClusterConfig { requires_headers: true, ..ClusterConfig::new(4, 2) });
