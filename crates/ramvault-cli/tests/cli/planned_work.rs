@@ -569,8 +569,12 @@ fn a_build_that_runs_only_on_other_hosts_replaces_one_down_member_per_array() {
     let binary = sign_second_release(&cluster, Path::new(ENCLAVE));
     cluster.wait_until_healthy();
     begin_upgrade(&cluster, &binary, |_| ());
-    wait_until("a voter runs release 2", || {
-        cluster.get_status().iter_members().any(|member| member.release == 2 && member.is_voter())
+    // A handover that is still open could not end beside the paused members, and the next round would not begin.
+    wait_until("every member of the first round votes with release 2", || {
+        let (status, layout) = (cluster.get_status(), cluster.cluster().get_layout());
+        let planned = layout.iter_members().filter(|(_, member)| member.certificate.release == 2);
+        let members = Vec::from_iter(planned.map(|(id, _)| status.get_member(id)));
+        !members.is_empty() && members.iter().all(|member| member.release == 2 && member.is_voter())
     });
     let status = cluster.wait_until_healthy();
     let members: Vec<_> = status.arrays[0].members.iter().filter(|member| member.host == "h5").collect();
