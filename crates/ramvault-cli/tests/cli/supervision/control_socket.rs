@@ -40,9 +40,10 @@ fn connect_client(address: &SocketAddr) -> ControlClient {
 fn only_an_assigned_enclave_outlives_its_first_connection() {
     let mut array = start_array();
     array.assign_slot(0);
-    for enclave in &mut array.enclaves[..2] {
-        enclave.control = connect_client(&name_socket(enclave));
-    }
+    array.enclaves[0].control = connect_client(&name_socket(&mut array.enclaves[0]));
+    // A second connection would keep it, if it accepted that before the first one closed.
+    name_socket(&mut array.enclaves[1]);
+    array.enclaves[1].control = ControlClient::new(UnixStream::pair().unwrap().0);
     wait_until("the unassigned enclave exits", || array.enclaves[1].process.try_wait().unwrap().is_some());
     array.enclaves[0].control.get_status(CONTROL_TIMEOUT).unwrap();
 }
