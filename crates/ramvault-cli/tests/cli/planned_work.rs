@@ -87,7 +87,10 @@ fn a_local_cluster_cannot_be_drained() {
 
 #[test]
 fn failed_upgrade_restarts_member_later() {
-    let (cluster, mut hosts) = start_deployment(5);
+    // It has timed out once on shared enclaves (journal/bugs/open-failed-upgrade-on-shared-enclaves.md).
+    let arguments = ["--arrays", "1", "--sectors", "1000", crate::support::LITERAL];
+    let (cluster, mut hosts) =
+        TestDeployment::start(&["a", "b", "c", "d", "e"], "").create_volume(&arguments);
     assert_success(cluster.write_sector(7, b"marker"));
     let binary = sign_second_release(&cluster, Path::new(ENCLAVE));
     // A directory in place of the file fails each write, as a full disk does.
