@@ -170,3 +170,21 @@ One run each at 20,000 updates/s. A healthy second had a p99 of 29 to 63 ms, wit
 | One machine with 50 ms of delay, for 5 s | over 5 s | 531 |
 
 The client makes the last row worse than it must be: a connection carries 64 writes per `WAIT`, so 2 connections sustain the 1,540 updates/s of a shard only below a round trip of 83 ms.
+
+## Valkey with 3 and 6 replicas
+
+The stalls of 2 to 3 s above were our configuration. Each shard had 3 replicas and each write waited for all of them (`WAIT 3`), so any failed replica blocked its shard.
+The fault rows now use 6 replicas, of which 3 fail. The others keep 3, Valkey's fastest layout.
+
+At `fc328dae`, on an otherwise idle VM with 32 AMD EPYC vCPUs, at 20,000 updates/s. Three runs each, with no error and at most 0.03 stolen cores:
+
+| Measure | 3 replicas, 60 s without a fault | 6 replicas, 12 s, 3 killed at second 2 |
+|---|--:|--:|
+| Resident memory / data | 5.5 | 9.6 |
+| Cores | 10.9, 11.1, 10.9 | 13.4, 13.6, 13.3 |
+| p50, ms | 0.82, 0.83, 0.82 | 1.10, 1.12, 1.07 |
+| p99, ms | 1.7, 1.7, 1.7 | 21.9, 54.4, 31.8 |
+| First second's p99, ms | 2.5, 3.7, 3.3 | 3.7, 3.4, 2.7 |
+| Worst second's p99, ms | 2.5, 3.7, 3.3 | 57, 134, 77 |
+
+With 3 replicas, the same kill had a worst second of [3.1 s](performance-0.3.0.md). Six replicas were not run for 60 s without a fault, or across machines.

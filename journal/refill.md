@@ -1,7 +1,7 @@
 # Refill
 
 **Problem.** An array has less redundancy until a joiner is full. A joiner that pulls ten shards per sector moves ten times its size through one link and one thread.
-The targets were 0.8 GB/s per joiner on one machine, and 2.3 times the link's floor on 13 machines. [docs/performance.md](../docs/performance.md) has the current figures.
+The targets were 0.8 GB/s per joiner on one machine, and 2.3 times the link's floor on 13 machines. [performance-0.3.0.md](performance-0.3.0.md) has later figures.
 
 ## Declustered against joiner-side decoding
 

@@ -1,6 +1,6 @@
 # What would limit 1,000 arrays and many signers
 
-On paper, from the figures in [docs/performance.md](../docs/performance.md). Nothing here was run at that size.
+On paper, from the figures in [performance-0.3.0.md](performance-0.3.0.md). Nothing here was run at that size.
 
 ## Ten times the main job, as measured
 

@@ -2,7 +2,7 @@
 
 The lock and the combiner described here are gone: see [one-owner.md](one-owner.md). b8009caf has them.
 
-Targets: 600,000 writes/s at 25 us of CPU each, and 500,000 cold reads/s. [docs/performance.md](../docs/performance.md) has the current figures.
+Targets: 600,000 writes/s at 25 us of CPU each, and 500,000 cold reads/s. [performance-0.3.0.md](performance-0.3.0.md) has later figures.
 This entry has two rounds. [The second](#second-round-the-lock) took writes from about 265,000 to 335,000-400,000/s, and reads from 290,000 to 400,000-500,000/s.
 
 Figures come from `ramvault bench --rate 0` (8,192 open operations) on 64 homes and a cache array, one run of 3 s each, on a 32-vCPU AMD EPYC VM
