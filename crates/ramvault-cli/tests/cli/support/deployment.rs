@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use ramvault_host::{ClusterDirectory, PortReservation};
 use tempfile::TempDir;
 
-use super::{TestCluster, assert_success, create_command, wait_until};
+use super::{TestCluster, assert_success, create_command, print_host_log, wait_until};
 
 pub struct TestHost {
     pub name: String,
@@ -79,6 +79,9 @@ impl TestHost {
 
 impl Drop for TestHost {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            print_host_log(&self.directory(), &self.name);
+        }
         self.kill();
     }
 }

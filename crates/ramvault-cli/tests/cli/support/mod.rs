@@ -13,7 +13,7 @@ use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use ramvault::{Error, Options, Volume, WriteRouting, block_on};
-use ramvault_host::{ArrayStatus, Cluster, ClusterStatus};
+use ramvault_host::{ArrayStatus, Cluster, ClusterDirectory, ClusterStatus};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
 use tempfile::TempDir;
@@ -25,6 +25,7 @@ pub const HOSTILE_RATES: &str = "drop=0.05,delay=0.05,replay=0.05,reorder=0.05,t
 pub const LITERAL: &str = "--members-per-enclave=1";
 /// Generous enough for two loaded cores.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
+const PRINTED_LOG_LINE_COUNT: usize = 80;
 
 /// Panics if `condition` is still false after [`TIMEOUT`].
 #[track_caller]
@@ -253,6 +254,10 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", String::from_utf8_lossy(&self.run(&["status"]).stdout));
+            print_host_log(self.cluster.directory(), ramvault_host::LOCAL_HOST_NAME);
+        }
         if !self.run(&["down", "--yes", "--force"]).status.success() {
             // It refuses while a shared enclave is paused.
             let pids =
@@ -263,6 +268,13 @@ impl Drop for TestCluster {
             self.run(&["down", "--yes", "--force"]);
         }
     }
+}
+
+/// Prints the end of a host's log, which is deleted with a failed test's directory.
+fn print_host_log(directory: &ClusterDirectory, host_name: &str) {
+    let log = std::fs::read_to_string(directory.get_log_path(host_name)).unwrap_or_default();
+    let skipped_count = log.lines().count().saturating_sub(PRINTED_LOG_LINE_COUNT);
+    log.lines().skip(skipped_count).for_each(|line| eprintln!("{host_name}: {line}"));
 }
 
 /// Asserts that `array` has admitted `expected_count` joiners, each by a record of its own.
