@@ -26,6 +26,7 @@ pub(crate) enum Statement {
     Release,
     MinRelease,
     Credential,
+    BackupManifest,
     Control(ControlStatement),
 }
 
@@ -51,6 +52,7 @@ impl Statement {
             Self::Release => b"ramvault release certificate\0",
             Self::MinRelease => b"ramvault minimum release\0",
             Self::Credential => b"ramvault credential proof\0",
+            Self::BackupManifest => b"ramvault backup manifest\0",
             Self::Control(ControlStatement::Host) => b"ramvault control host\0",
             Self::Control(ControlStatement::Request) => b"ramvault control request\0",
             Self::Control(ControlStatement::KeySet) => b"ramvault control key set\0",
@@ -65,6 +67,11 @@ impl Signature {
     /// Checks the output of [`ControlKey::sign_bytes`].
     pub fn is_valid_control(&self, public_key: &[u8; 32], statement: ControlStatement, bytes: &[u8]) -> bool {
         self.is_valid(public_key, Statement::Control(statement), &[bytes])
+    }
+
+    /// Checks the output of [`CredentialKey::sign_manifest`].
+    pub fn is_valid_manifest(&self, public_key: &[u8; 32], bytes: &[u8]) -> bool {
+        self.is_valid(public_key, Statement::BackupManifest, &[bytes])
     }
 
     pub(crate) fn is_valid(&self, public_key: &[u8; 32], statement: Statement, fields: &[&[u8]]) -> bool {
@@ -133,6 +140,13 @@ define_signing_key! {
 define_signing_key! {
     /// Identifies an operator, a monitor or a host on a host's control port.
     ControlKey
+}
+
+impl CredentialKey {
+    /// Signs the manifest of a backup.
+    pub fn sign_manifest(&self, bytes: &[u8]) -> Signature {
+        self.sign_statement(Statement::BackupManifest, &[bytes])
+    }
 }
 
 impl ControlKey {

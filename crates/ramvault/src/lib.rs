@@ -38,6 +38,7 @@ mod credential;
 mod driver;
 mod error;
 mod lost_sectors;
+mod manifest_key;
 mod memory;
 mod metrics;
 mod migration;
@@ -73,6 +74,7 @@ pub use creation::{
 };
 pub use credential::{Credential, CredentialError};
 pub use error::{ConnectionFailures, Error};
+pub use manifest_key::{ManifestSigningKey, ManifestVerifyingKey};
 pub use metrics::MetricsSnapshot;
 pub use migration::{
     MigrationError, MigrationSpec, force_replace_migration_target, migrate_unused_volume, migrate_volume,

@@ -37,6 +37,7 @@ pub(crate) struct Attachment {
     pub driver: Arc<Driver>,
     pub description: VolumeDescription,
     pub options: Options,
+    pub manifest_key: crate::ManifestSigningKey,
     /// The volume that an online migration has activated.
     successor: OnceLock<Volume>,
 }
@@ -54,7 +55,8 @@ impl Attachment {
         require_memory_protection(addresses)?;
         let (driver, status) = Driver::start(credential, addresses, options, create_state)?;
         let (description, options) = (credential.describe_volume(), options.clone());
-        let attachment = Self { driver, description, options, successor: OnceLock::new() };
+        let manifest_key = credential.get_manifest_key();
+        let attachment = Self { driver, description, options, manifest_key, successor: OnceLock::new() };
         Ok((attachment, status.await.unwrap_or_else(|_| Err(Error::from_thread_failure()))?))
     }
 
