@@ -132,8 +132,14 @@ impl ErasureCode {
 
     /// Wipes `stripe` and keeps its memory, which saves the next decode an allocation.
     pub fn recycle_stripe(&mut self, stripe: VerifiedStripe) {
-        self.free_buffer = stripe.into_bytes();
-        wipe(&mut self.free_buffer);
+        self.recycle_buffer(stripe.into_bytes());
+    }
+
+    /// The same for the body of a decrypted stripe, which has the stripe's memory.
+    pub fn recycle_buffer(&mut self, mut bytes: SecretBytes) {
+        wipe(&mut bytes);
+        bytes.append_zeroed(self.geometry.stripe_bytes().saturating_sub(bytes.len()));
+        self.free_buffer = bytes;
     }
 
     fn split_stripe<'a>(&self, stripe: &'a VerifiedStripe) -> Sources<'a> {

@@ -98,6 +98,11 @@ impl Driver {
                 | ArrayCommand::ReadHeader { token, .. } => {
                     ArrayEvent::Read { token, result: Ok(StoredValue::Unwritten) }
                 }
+                ArrayCommand::ReadBulk { token, sectors } => {
+                    let results =
+                        sectors.into_iter().map(|sector| (sector, Ok(StoredValue::Unwritten))).collect();
+                    ArrayEvent::BulkRead { token, results }
+                }
                 ArrayCommand::Confirm { token } => ArrayEvent::Confirmed { token },
                 ArrayCommand::WaitStable { token } => ArrayEvent::Stable { token },
             };

@@ -59,6 +59,9 @@ pub enum ArrayCommand {
     ReadLabel { token: u64, sector: SectorIndex },
     /// Like `Read`, but returns [`StoredValue::Header`] for a written sector, even if its body is lost.
     ReadHeader { token: u64, sector: SectorIndex },
+    /// A `Read` of each of the distinct `sectors`, for a scan: it asks only a read quorum, and no `Read` waits for it in
+    /// the writer. The caller bounds the open ones. [`ArrayEvent::BulkRead`] answers it.
+    ReadBulk { token: u64, sectors: Vec<SectorIndex> },
     /// Proves that this writer owned the array, and that it had a read quorum, at some time after the submission.
     Confirm { token: u64 },
     /// Waits until every member has applied all earlier writes, and so erased what they replace.
@@ -116,6 +119,11 @@ pub enum ArrayEvent {
     Read {
         token: u64,
         result: Result<StoredValue, ReadError>,
+    },
+    /// Results of a `ReadBulk`. Each sector is in exactly one such event, and usually all are in the same.
+    BulkRead {
+        token: u64,
+        results: Vec<(SectorIndex, Result<StoredValue, ReadError>)>,
     },
     /// Reported on each change, also while attaching. An array starts as available.
     Availability(Result<(), Unavailability>),

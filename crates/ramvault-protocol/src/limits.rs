@@ -39,7 +39,7 @@ pub struct Limits {
     pub released_bodies: usize,
     /// Bounds the time of one insertion into the read cache when every entry is referenced.
     pub second_chances: usize,
-    /// The reads in flight of a volume's background load: 0.5 ms of a 2 Gbit/s link.
+    /// The longest batch of a volume's background load or scan: 2 ms of a 2 Gbit/s link.
     pub preload_sectors: usize,
 }
 

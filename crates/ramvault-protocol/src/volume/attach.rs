@@ -3,6 +3,7 @@
 use std::mem;
 
 use super::array::ArrayState;
+use super::bulk::BulkPurpose;
 use super::header::{Header, decode_header};
 use super::lines::LinePool;
 use super::preload::Preload;
@@ -326,6 +327,7 @@ impl<C> VolumeState<C> {
         self.lines = LinePool::new(&self.layout);
         self.eviction = Eviction::default();
         self.preload = Preload::default();
+        self.bulk_reads.cancel_batches(BulkPurpose::Preload);
         self.scans = Default::default();
         self.line_copies = Default::default();
         // A writer would otherwise keep its plaintext, and repeat its request to attach until it fences the owner.

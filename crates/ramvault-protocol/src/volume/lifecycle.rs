@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::bulk::BulkPurpose;
 use super::{
     InvalidArgument, Outcome, Overload, UnknownCause, VolumeConfig, VolumeError, VolumeLayout, VolumeState,
     VolumeStatus, WriteRouting,
@@ -82,6 +83,8 @@ impl<C> VolumeState<C> {
     /// The read cache must be empty.
     pub(super) fn apply_config(&mut self, config: VolumeConfig) {
         self.sectors.set_retention(&self.layout, &config);
+        // A write that follows an open read may be forgotten from now on.
+        self.bulk_reads.cancel_batches(BulkPurpose::Preload);
         self.preload.reset_cursors(&self.layout, &config);
         self.config = config;
     }

@@ -1,36 +1,28 @@
 //! Loads sectors that no operation has asked for yet: the bodies of the lines and, with `keep_volume_in_memory`,
 //! every other sector.
-//!
-//! An array has at most one small batch in flight, and gets none while something waits for one of its reads.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::ops::Range;
 
+use super::bulk::BulkPurpose;
 use super::header::decode_value;
-use super::preload_window::PreloadWindow;
-use super::read_token::{ReadResult, ReadToken};
+use super::read_token::ReadResult;
 use super::sectors::EntryKey;
 use super::{
     HomeLocation, SectorContent, SectorValue, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus,
 };
-use crate::{Cap, ReadError, SectorIndex, StoredValue, Timestamp};
+use crate::{Cap, ReadError, SectorIndex, StoredValue};
 
-/// An older batch leaves the window, because its home may be silent.
-const MAX_BATCH_AGE: Duration = Duration::from_millis(500);
 /// A batch passes at most this many times its length in sectors that are in memory already.
-const MAX_SKIP_FACTOR: u32 = 4;
-/// A batch delays the commits and reads that need its thread or its CPU, so under load it is this much shorter
-/// (`journal/commit-path.md`).
+const MAX_SKIP_FACTOR: usize = 4;
+/// The volume thread decodes a batch of lines itself, so under load it is this much shorter (`journal/commit-path.md`).
 const BUSY_BATCH_DIVISOR: usize = 4;
 
-/// The open reads of one home.
-struct HomeBatch {
+/// The indexes of a home that are yet to be requested.
+struct HomeCursor {
     home: usize,
-    /// Where the home's next batch starts.
-    next_index: u32,
-    start_time: Timestamp,
-    open_count: usize,
-    body_count: usize,
+    /// Not empty. Reads that have failed follow the others.
+    ranges: VecDeque<Range<u32>>,
 }
 
 #[derive(Default)]
@@ -38,13 +30,10 @@ pub(super) struct Preload {
     /// The sectors of which attach found only the label. The most recently written is last, and is loaded first.
     lines: Vec<u32>,
     open_line_count: usize,
-    /// Each home that has indexes left to load and no open batch, and the first of them. They take turns.
-    cursors: VecDeque<HomeLocation>,
-    /// Oldest first.
-    batches: Vec<HomeBatch>,
-    /// The indexes from each cursor on, and the open reads of the batches.
-    unloaded_count: u64,
-    window: PreloadWindow,
+    /// The homes take turns.
+    cursors: VecDeque<HomeCursor>,
+    /// The sum over `cursors`.
+    unrequested_count: u64,
 }
 
 impl Preload {
@@ -56,29 +45,38 @@ impl Preload {
 
     pub fn reset_cursors(&mut self, layout: &VolumeLayout, config: &VolumeConfig) {
         let home_count = if config.keep_volume_in_memory { layout.home_count() } else { 0 };
-        self.cursors = (0..home_count).map(|home| HomeLocation { home, index: SectorIndex(0) }).collect();
-        self.batches.clear();
-        self.unloaded_count = home_count as u64 * u64::from(layout.get_home_sector_count());
+        let create_cursor =
+            |home| HomeCursor { home, ranges: std::iter::once(0..layout.get_home_sector_count()).collect() };
+        self.cursors = (0..home_count).map(create_cursor).collect();
+        // Adjacent homes tend to share a thread and enclaves, so their turns are far apart.
+        self.cursors.make_contiguous().sort_by_key(|cursor| cursor.home.reverse_bits());
+        self.unrequested_count = home_count as u64 * u64::from(layout.get_home_sector_count());
     }
 
     pub fn add_line(&mut self, sector: u32) {
         self.lines.push(sector);
     }
 
-    fn has_window_for_batch(&self, now: Timestamp) -> bool {
-        let recent_batches = self
-            .batches
-            .iter()
-            .rev()
-            .take_while(|batch| now < batch.start_time.saturating_add(MAX_BATCH_AGE));
-        recent_batches.count() < self.window.get_batch_count()
+    fn add_failed_read(&mut self, HomeLocation { home, index: SectorIndex(index) }: HomeLocation) {
+        let position = self.cursors.iter().position(|cursor| cursor.home == home).unwrap_or_else(|| {
+            self.cursors.push_back(HomeCursor { home, ranges: VecDeque::new() });
+            self.cursors.len() - 1
+        });
+        let ranges = &mut self.cursors[position].ranges;
+        match ranges.back_mut() {
+            Some(range) if range.end == index => range.end += 1,
+            _ => ranges.push_back(index..index + 1),
+        }
+        self.unrequested_count += 1;
     }
 }
 
 impl<C> VolumeState<C> {
     /// The number of lines and home sectors that the background load has yet to visit.
     pub fn get_unloaded_count(&self) -> u64 {
-        (self.preload.lines.len() + self.preload.open_line_count) as u64 + self.preload.unloaded_count
+        let open_count =
+            self.preload.open_line_count + self.bulk_reads.count_open_sectors(BulkPurpose::Preload);
+        (self.preload.lines.len() + open_count) as u64 + self.preload.unrequested_count
     }
 
     /// Turns `keep_volume_in_memory` off and frees that memory, unless it may have the only copy of a sector.
@@ -107,24 +105,14 @@ impl<C> VolumeState<C> {
             return;
         }
         self.preload_lines();
-        while self.preload.has_window_for_batch(self.now)
+        while let Some(batch_length) = self.get_bulk_batch_length()
+            && let cursors = &self.preload.cursors
             && let Some(position) =
-                self.preload.cursors.iter().position(|cursor| self.can_preload_from(cursor.home))
+                cursors.iter().position(|cursor| self.can_start_bulk_read(cursor.home, cursors.len()))
             && let Some(cursor) = self.preload.cursors.remove(position)
         {
-            self.start_home_batch(cursor);
+            self.start_home_batch(cursor, batch_length);
         }
-    }
-
-    /// Whether `array` can answer, and has no read in flight that something waits for.
-    fn can_preload_from(&self, array: usize) -> bool {
-        let state = &self.arrays[array];
-        state.is_attached && state.unavailability.is_none() && state.open_load_count == 0
-    }
-
-    fn get_preload_batch_length(&self) -> usize {
-        let divisor = if self.awaited_write_count > 0 { BUSY_BATCH_DIVISOR } else { 1 };
-        self.config.limits.preload_sectors.div_ceil(divisor)
     }
 
     fn preload_lines(&mut self) {
@@ -133,11 +121,11 @@ impl<C> VolumeState<C> {
         let should_yield = is_busy && !self.config.keep_volume_in_memory;
         if self.preload.open_line_count > 0
             || should_yield
-            || !self.can_preload_from(self.layout.cache_array())
+            || !self.can_read_in_background(self.layout.cache_array())
         {
             return;
         }
-        let limit = self.get_preload_batch_length();
+        let limit = self.config.limits.preload_sectors.div_ceil(if is_busy { BUSY_BATCH_DIVISOR } else { 1 });
         while !Cap::PreloadSectors.mark_if(self.preload.open_line_count >= limit)
             && let Some(sector) = self.preload.lines.pop()
         {
@@ -167,71 +155,56 @@ impl<C> VolumeState<C> {
         self.layout.find_sector(location).filter(|&sector| !self.sectors.has_value_or_line(sector, location))
     }
 
-    fn start_home_batch(&mut self, HomeLocation { home, index }: HomeLocation) {
-        let batch_length = self.get_preload_batch_length();
-        let end = (index.0.saturating_add(batch_length as u32 * MAX_SKIP_FACTOR))
-            .min(self.layout.get_home_sector_count());
-        let mut batch =
-            HomeBatch { home, next_index: index.0, start_time: self.now, open_count: 0, body_count: 0 };
-        while batch.next_index < end && !Cap::PreloadSectors.mark_if(batch.open_count >= batch_length) {
-            let index = SectorIndex(batch.next_index);
-            batch.next_index += 1;
-            if self.find_unloaded_sector(HomeLocation { home, index }).is_some() {
-                self.commands.push_back((home, ReadToken::Preload(index).create_command(index)));
-                batch.open_count += 1;
-            } else {
-                self.preload.unloaded_count -= 1;
-            }
+    fn start_home_batch(&mut self, mut cursor: HomeCursor, batch_length: usize) {
+        let (home, Some(range)) = (cursor.home, cursor.ranges.front_mut()) else { return };
+        let previous_length = range.len();
+        self.prefetch_locations(home, range.clone().take(batch_length).map(SectorIndex));
+        let candidates = range.by_ref().take(batch_length * MAX_SKIP_FACTOR).map(SectorIndex);
+        let unloaded =
+            candidates.filter(|&index| self.find_unloaded_sector(HomeLocation { home, index }).is_some());
+        let indexes = Vec::from_iter(unloaded.take(batch_length));
+        self.preload.unrequested_count -= (previous_length - range.len()) as u64;
+        cursor.ranges.pop_front_if(|range| range.start == range.end);
+        if !cursor.ranges.is_empty() {
+            self.preload.cursors.push_back(cursor);
         }
-        self.counters.home_read_count += batch.open_count as u64;
-        if batch.open_count > 0 { self.preload.batches.push(batch) } else { self.queue_next_batch(&batch) }
-    }
-
-    fn queue_next_batch(&mut self, batch: &HomeBatch) {
-        if batch.next_index < self.layout.get_home_sector_count() {
-            self.preload
-                .cursors
-                .push_back(HomeLocation { home: batch.home, index: SectorIndex(batch.next_index) });
+        if !indexes.is_empty() {
+            self.start_bulk_read(home, BulkPurpose::Preload, indexes);
         }
     }
 
-    /// The read pins no entry. Its sector had no line when it was sent, and every later write has left a value in
+    /// Each row of a home has its slot of the index in a cache line of its own.
+    fn prefetch_locations(&self, home: usize, indexes: impl Iterator<Item = SectorIndex>) {
+        let sectors = indexes.filter_map(|index| self.layout.find_sector(HomeLocation { home, index }));
+        sectors.for_each(|sector| self.sectors.prefetch_index(sector));
+    }
+
+    /// The reads pin no entry. A sector had no line when its read was sent, and every later write has left a value in
     /// memory. So a sector that is still unloaded has the value that was read. A corrupt one is read again when it is used.
-    pub(super) fn handle_preload_result(&mut self, location: HomeLocation, result: ReadResult) {
-        let position = self.preload.batches.iter().position(|batch| batch.home == location.home);
-        // After `stop_keeping_volume`, a later write may have been forgotten.
-        let Some(position) = position else { return };
-        let batch = &mut self.preload.batches[position];
-        batch.open_count -= 1;
-        self.preload.unloaded_count -= 1;
-        let decoded = match result {
-            Ok(StoredValue::Written(plaintext)) => {
-                batch.body_count += 1;
-                decode_value(plaintext, self.next_version).map(|(sector, value)| (Some(sector), value))
+    pub(super) fn handle_preload_results(&mut self, home: usize, results: Vec<(SectorIndex, ReadResult)>) {
+        for (index, result) in results {
+            let location = HomeLocation { home, index };
+            let decoded = match result {
+                Ok(StoredValue::Written(plaintext)) => {
+                    decode_value(plaintext, self.next_version).map(|(sector, value)| (Some(sector), value))
+                }
+                Ok(StoredValue::Unwritten) => Some((None, SectorValue::UNWRITTEN)),
+                Err(ReadError::Unavailable(_)) => {
+                    self.preload.add_failed_read(location);
+                    None
+                }
+                _ => None,
+            };
+            if let Some((stored_sector, value)) =
+                decoded.filter(|(_, value)| value.content != SectorContent::Lost)
+                && let Some(sector) = self.find_unloaded_sector(location)
+                && stored_sector.is_none_or(|stored_sector| stored_sector == sector)
+            {
+                match self.sectors.find_key(sector) {
+                    Some(key) => self.set_value(key, value),
+                    None => self.sectors.add_resident_value(location, value),
+                }
             }
-            Ok(StoredValue::Unwritten) => Some((None, SectorValue::UNWRITTEN)),
-            Err(ReadError::Unavailable(_)) => {
-                self.preload.unloaded_count += u64::from(batch.next_index.saturating_sub(location.index.0));
-                batch.next_index = batch.next_index.min(location.index.0);
-                None
-            }
-            _ => None,
-        };
-        if let Some((stored_sector, value)) =
-            decoded.filter(|(_, value)| value.content != SectorContent::Lost)
-            && let Some(sector) = self.find_unloaded_sector(location)
-            && stored_sector.is_none_or(|stored_sector| stored_sector == sector)
-        {
-            match self.sectors.find_key(sector) {
-                Some(key) => self.set_value(key, value),
-                None => self.sectors.add_resident_value(location, value),
-            }
-        }
-        if self.preload.batches[position].open_count == 0 {
-            let batch = self.preload.batches.remove(position);
-            let latency = self.now - batch.start_time;
-            self.preload.window.add_sample(latency, batch.body_count, self.config.limits.preload_sectors);
-            self.queue_next_batch(&batch);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Why the volume reads from an array. The read's token carries that to its answer.
 
+use super::VolumeState;
 use super::sectors::EntryKey;
-use super::{HomeLocation, VolumeState};
 use crate::{ArrayCommand, ReadError, SectorIndex, StoredValue};
 
 pub(super) type ReadResult = Result<StoredValue, ReadError>;
@@ -20,7 +20,6 @@ pub(super) enum ReadToken {
     Scan(SectorIndex),
     /// A key of `VolumeState::listing_reads`.
     Listing(u32),
-    Preload(SectorIndex),
 }
 
 impl ReadToken {
@@ -29,13 +28,10 @@ impl ReadToken {
             Self::Load(stage, key) => (stage as u64, key),
             Self::Scan(index) => (3, index.0),
             Self::Listing(key) => (4, key),
-            Self::Preload(index) => (5, index.0),
         };
         let token = kind << 32 | u64::from(key);
         match self {
-            Self::Load(LoadStage::Body | LoadStage::HomeCopy, _) | Self::Preload(_) => {
-                ArrayCommand::Read { token, sector }
-            }
+            Self::Load(LoadStage::Body | LoadStage::HomeCopy, _) => ArrayCommand::Read { token, sector },
             _ => ArrayCommand::ReadHeader { token, sector },
         }
     }
@@ -50,8 +46,7 @@ impl<C> VolumeState<C> {
             1 => self.handle_load_result(array, LoadStage::Header, key, result),
             2 => self.handle_load_result(array, LoadStage::HomeCopy, key, result),
             3 => self.handle_scan_result(array, SectorIndex(key), result),
-            4 => self.handle_listing_result(key, result),
-            _ => self.handle_preload_result(HomeLocation { home: array, index: SectorIndex(key) }, result),
+            _ => self.handle_listing_result(key, result),
         }
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::array::ArrayState;
 use super::attach::{AttachProgress, Purpose};
+use super::bulk::BulkReads;
 use super::delay_estimate::DelayMeter;
 use super::export::Export;
 use super::header_scan::HeaderScans;
@@ -85,6 +86,7 @@ pub struct VolumeState<C> {
     pub(super) lines: LinePool,
     pub(super) eviction: Eviction,
     pub(super) preload: Preload,
+    pub(super) bulk_reads: BulkReads,
     pub(super) scans: HeaderScans,
     pub(super) line_copies: LineCopies,
     /// For each load that waits for a copy of a lost body, the version in that body's header.
@@ -138,6 +140,7 @@ impl<C> VolumeState<C> {
             lines: LinePool::new(&layout),
             eviction: Eviction::default(),
             preload: Preload::new(&layout, &config),
+            bulk_reads: BulkReads::new(config.limits.preload_sectors),
             scans: HeaderScans::default(),
             line_copies: LineCopies::default(),
             lost_versions: BTreeMap::new(),
@@ -222,6 +225,9 @@ impl<C> VolumeState<C> {
         self.advance_clock(now);
         let is_answer = match &event {
             ArrayEvent::Read { result, .. } => !matches!(result, Err(ReadError::Unavailable(_))),
+            ArrayEvent::BulkRead { results, .. } => {
+                results.iter().any(|(_, result)| !matches!(result, Err(ReadError::Unavailable(_))))
+            }
             event => matches!(event, ArrayEvent::Attached { .. } | ArrayEvent::Acknowledged { .. }),
         };
         match event {
@@ -247,6 +253,7 @@ impl<C> VolumeState<C> {
                 self.handle_label_read(array, token, result);
             }
             ArrayEvent::Read { token, result } => self.handle_read_result(array, token, result),
+            ArrayEvent::BulkRead { token, results } => self.handle_bulk_results(token, results),
             ArrayEvent::Members(members) => self.handle_members(array, members),
             ArrayEvent::Availability(availability) => {
                 let state = &mut self.arrays[array];

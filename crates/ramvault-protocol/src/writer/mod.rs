@@ -208,6 +208,7 @@ impl ArrayWriter {
             ArrayCommand::ReadHeader { token, sector } => {
                 self.queue_read(token, sector, read::ReadKind::Header)
             }
+            ArrayCommand::ReadBulk { token, sectors } => self.queue_bulk_read(token, &sectors),
             ArrayCommand::Confirm { token } => self.queue_confirmation(token),
             ArrayCommand::WaitStable { token } => {
                 self.log.queue.push_back(log::QueuedWrite {

@@ -15,8 +15,8 @@ use crate::gather::{Gather, Resolution};
 use crate::member::Shortage;
 use crate::message::Body;
 use crate::{
-    ArrayEvent, Cap, HeaderReport, Plaintext, ReadError, SectorIndex, ShardBatch, Slot, SlotSet, StoredValue,
-    Timestamp, Version,
+    ArrayEvent, BodyBytes, Cap, HeaderReport, Plaintext, ReadError, SectorIndex, ShardBatch, Slot, SlotSet,
+    StoredValue, Timestamp, Version,
 };
 
 /// The replies to this many batches of labels or headers are under half the bytes of one batch of whole sectors.
@@ -40,10 +40,13 @@ pub(super) enum ReadKind {
     LostValue,
 }
 
+type CopyBody = fn(&[u8]) -> Arc<BodyBytes>;
+
 struct Read {
     token: u64,
     sector: SectorIndex,
     kind: ReadKind,
+    is_bulk: bool,
     /// It restarts when the read is first sent, so that no reply is wasted on one that waited long in the queue.
     deadline: Timestamp,
     is_sent: bool,
@@ -54,9 +57,24 @@ struct Read {
     shortage: Option<Box<Shortage>>,
 }
 
+impl Read {
+    /// Adjacent results of one `ReadBulk` share an event.
+    fn report_result(&self, result: Result<StoredValue, ReadError>, events: &mut VecDeque<ArrayEvent>) {
+        let Self { token, sector, .. } = *self;
+        match events.back_mut() {
+            _ if !self.is_bulk => events.push_back(ArrayEvent::Read { token, result }),
+            Some(ArrayEvent::BulkRead { token: last_token, results }) if *last_token == token => {
+                results.push((sector, result))
+            }
+            _ => events.push_back(ArrayEvent::BulkRead { token, results: vec![(sector, result)] }),
+        }
+    }
+}
+
 struct ReadBatch {
     gather: Gather,
     kind: ReadKind,
+    is_bulk: bool,
     /// The unanswered reads, ascending by sector.
     reads: Vec<Read>,
     send_time: Timestamp,
@@ -91,6 +109,7 @@ pub(super) struct Reads {
     window: ReadWindow,
     /// When a batch last got its quorum.
     progress_time: Option<Timestamp>,
+    copy_body: Option<CopyBody>,
 }
 
 impl Reads {
@@ -108,7 +127,7 @@ impl Reads {
 
     /// A batch that has timed out does not count, because it may never finish.
     fn count_open_batches(&self) -> usize {
-        self.batches.iter().filter(|batch| batch.retry_count == 0).count()
+        self.batches.iter().filter(|batch| batch.retry_count == 0 && !batch.is_bulk).count()
     }
 
     /// A partial batch waits behind `max_open_entries` others, so batches grow with the round trip.
@@ -116,16 +135,20 @@ impl Reads {
         let Some(read) = self.queue.front() else { return false };
         let limit =
             config.limits.read_batches * if read.kind == ReadKind::Value { 1 } else { LABEL_BATCH_FACTOR };
+        let is_due = || {
+            self.queue.len() >= config.limits.fetch_sectors
+                || self.count_open_batches() < config.max_open_entries
+        };
         !Cap::ReadBatches.mark_if(self.batches.len() >= limit)
-            && (self.queue.len() >= config.limits.fetch_sectors
-                || self.count_open_batches() < config.max_open_entries)
-            && (read.kind != ReadKind::Value || self.has_window(config))
+            && (read.is_bulk || (is_due() && (read.kind != ReadKind::Value || self.has_window(config))))
     }
 
     /// A batch that has its quorum waits for a member, not for the link.
     fn has_window(&self, config: &WriterConfig) -> bool {
-        let open_batches =
-            self.batches.iter().filter(|batch| batch.kind == ReadKind::Value && !batch.is_suspect);
+        let open_batches = self
+            .batches
+            .iter()
+            .filter(|batch| batch.kind == ReadKind::Value && !batch.is_suspect && !batch.is_bulk);
         let sector_count: usize = open_batches.map(|batch| batch.gather.request.sectors.len()).sum();
         sector_count <= self.window.get_batch_count() * config.limits.fetch_sectors
     }
@@ -157,12 +180,37 @@ impl Reads {
 }
 
 impl ArrayWriter {
+    /// Makes `copy_body` create the body of each value that is read. All reads then decode in one buffer, which stays
+    /// in the CPU's cache.
+    pub fn set_body_allocator(&mut self, copy_body: CopyBody) {
+        self.reads.copy_body = Some(copy_body);
+    }
+
     pub(super) fn queue_read(&mut self, token: u64, sector: SectorIndex, kind: ReadKind) {
+        self.reads.queue.push_back(self.create_read(token, sector, kind));
+    }
+
+    pub(super) fn queue_bulk_read(&mut self, token: u64, sectors: &[SectorIndex]) {
+        for &sector in sectors {
+            self.reads
+                .queue
+                .push_back(Read { is_bulk: true, ..self.create_read(token, sector, ReadKind::Value) });
+        }
+    }
+
+    fn create_read(&self, token: u64, sector: SectorIndex, kind: ReadKind) -> Read {
         assert!(sector.0 < self.sector_count, "sector {sector} is out of range");
         let deadline = self.now + self.config.read_timeout;
-        let read =
-            Read { token, sector, kind, deadline, is_sent: false, overtaking_value: None, shortage: None };
-        self.reads.queue.push_back(read);
+        Read {
+            token,
+            sector,
+            kind,
+            is_bulk: false,
+            deadline,
+            is_sent: false,
+            overtaking_value: None,
+            shortage: None,
+        }
     }
 
     /// Answers count in one segment only.
@@ -177,7 +225,7 @@ impl ArrayWriter {
             && let Some(read) = self.reads.queue.pop_front()
         {
             let result = Err(ReadError::Unavailable(self.describe_unavailability()));
-            self.events.push_back(ArrayEvent::Read { token: read.token, result });
+            read.report_result(result, &mut self.events);
         }
     }
 
@@ -196,8 +244,11 @@ impl ArrayWriter {
         self.repeat_lost_requests();
         while self.reads.can_start_batch(&self.config) {
             let limit = Cap::ReadSectors.truncate(self.reads.queue.len(), self.config.limits.fetch_sectors);
-            let kind = self.reads.queue[0].kind;
-            let read_count = self.reads.queue.iter().take(limit).take_while(|read| read.kind == kind).count();
+            let Read { kind, is_bulk, token, .. } = self.reads.queue[0];
+            let is_in_batch = |read: &&Read| {
+                (read.kind, read.is_bulk) == (kind, is_bulk) && (!is_bulk || read.token == token)
+            };
+            let read_count = self.reads.queue.iter().take(limit).take_while(is_in_batch).count();
             let geometry = self
                 .geometry
                 .get_label_geometry()
@@ -211,11 +262,11 @@ impl ArrayWriter {
             let mut sectors: Vec<_> = reads.iter().map(|read| read.sector).collect();
             sectors.dedup();
             let gather = Gather::new(geometry, self.create_stamp(), self.log.commit, sectors.into());
-            // The first read quorum to answer decides, so no slow member delays a read. A full batch is
+            // The first read quorum to answer decides, so no slow member delays a read. A full or bulk batch is
             // limited by the link instead, and asks the others only after a timeout.
             let is_saturated = read_count > SMALL_BATCH_SECTORS
                 && self.reads.batches.iter().any(|batch| batch.send_time + SATURATION_DELAY <= self.now);
-            let slots = if read_count == self.config.limits.fetch_sectors || is_saturated {
+            let slots = if read_count == self.config.limits.fetch_sectors || is_bulk || is_saturated {
                 self.choose_read_quorum(is_saturated)
             } else {
                 self.record.get_occupied_slots()
@@ -224,6 +275,7 @@ impl ArrayWriter {
             let mut batch = ReadBatch {
                 gather,
                 kind,
+                is_bulk,
                 reads,
                 send_time: self.now,
                 hedge_time: None,
@@ -334,8 +386,7 @@ impl ArrayWriter {
                     if read.kind == ReadKind::Value {
                         self.reads.requeue_read(Read { kind: ReadKind::LostValue, shortage: None, ..read });
                     } else {
-                        let result = Err(ReadError::Corrupt);
-                        self.events.push_back(ArrayEvent::Read { token: read.token, result });
+                        read.report_result(Err(ReadError::Corrupt), &mut self.events);
                     }
                 }
                 Some(first) => self.reads.requeue_read(Read { shortage: Some(Box::new(first)), ..read }),
@@ -356,7 +407,7 @@ impl ArrayWriter {
             && !self.reads.queue.is_empty();
         let unavailable = ReadError::Unavailable(self.describe_unavailability());
         for read in batch.reads.extract_if(.., |read| is_blocking || read.deadline <= self.now) {
-            self.events.push_back(ArrayEvent::Read { token: read.token, result: Err(unavailable) });
+            read.report_result(Err(unavailable), &mut self.events);
         }
         let Some(deadline) = batch.reads.iter().map(|read| read.deadline).min() else { return };
 
@@ -394,7 +445,7 @@ impl ArrayWriter {
         }
         if batch.gather.has_quorum() {
             let batch = self.reads.batches.swap_remove(index);
-            if batch.kind == ReadKind::Value && !batch.is_suspect {
+            if batch.kind == ReadKind::Value && !batch.is_suspect && !batch.is_bulk {
                 self.reads.progress_time = Some(self.now);
                 let limits = &self.config.limits;
                 let is_full = batch.reads.len() >= limits.fetch_sectors;
@@ -418,7 +469,7 @@ impl ArrayWriter {
         let is_exhausted = occupied.difference(gather.get_answered_slots()).is_empty();
         let mut faults = Vec::new();
         for mut read in std::mem::take(&mut batch.reads) {
-            let Read { token, sector, kind, .. } = read;
+            let Read { sector, kind, .. } = read;
             let is_label = kind == ReadKind::Label;
             let result = read.overtaking_value.take().map(Ok).or_else(|| {
                 let index = gather.find_index(sector)?;
@@ -434,7 +485,7 @@ impl ArrayWriter {
                 value.or_else(|| self.find_tombstone(gather, index).filter(|_| !is_label)).map(Ok)
             });
             match result {
-                Some(result) => self.events.push_back(ArrayEvent::Read { token, result }),
+                Some(result) => read.report_result(result, &mut self.events),
                 None => batch.reads.push(read),
             }
         }
@@ -481,7 +532,7 @@ impl ArrayWriter {
     }
 
     fn decrypt_resolution(
-        &self,
+        &mut self,
         sector: SectorIndex,
         resolution: Resolution,
         is_label: bool,
@@ -496,7 +547,12 @@ impl ArrayWriter {
                     return cipher.decrypt_label(id, stripe).ok().map(StoredValue::Label);
                 }
                 let (header, body) = cipher.decrypt(id, stripe).ok()?;
-                Some(StoredValue::Written(Plaintext { header, body: Arc::new(body.into()) }))
+                let Some(copy_body) = self.reads.copy_body else {
+                    return Some(StoredValue::Written(Plaintext { header, body: Arc::new(body.into()) }));
+                };
+                let plaintext = Plaintext { header, body: copy_body(&body) };
+                self.code.recycle_buffer(body);
+                Some(StoredValue::Written(plaintext))
             }
         }
     }

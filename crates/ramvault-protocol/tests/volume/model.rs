@@ -52,6 +52,7 @@ impl Connection {
             ArrayCommand::Read { .. }
             | ArrayCommand::ReadLabel { .. }
             | ArrayCommand::ReadHeader { .. }
+            | ArrayCommand::ReadBulk { .. }
             | ArrayCommand::Confirm { .. } => self.unordered_commands.push(command),
             _ => self.ordered_commands.push_back(command),
         }
@@ -131,6 +132,15 @@ impl ModelArray {
             }
             ArrayCommand::Read { token, sector } => {
                 ArrayEvent::Read { token, result: self.read_cell(sector.0, false) }
+            }
+            ArrayCommand::ReadBulk { token, sectors } => {
+                let results = sectors.into_iter().map(|sector| (sector, self.read_cell(sector.0, false)));
+                // The writer reports the failures of a bulk read after its values.
+                let (values, errors): (Vec<_>, Vec<_>) = results.partition(|(_, result)| result.is_ok());
+                let parts = [values, errors].into_iter().filter(|results| !results.is_empty());
+                return connection
+                    .events
+                    .extend(parts.map(|results| ArrayEvent::BulkRead { token, results }));
             }
             ArrayCommand::ReadLabel { token, sector } => {
                 ArrayEvent::Read { token, result: self.read_cell(sector.0, true) }

@@ -38,6 +38,14 @@ fn list_requested_sectors(world: &World, signer: usize) -> Vec<u64> {
         .collect()
 }
 
+fn count_bulk_sectors<'a>(commands: impl Iterator<Item = &'a ArrayCommand>) -> usize {
+    let count_sectors = |command: &ArrayCommand| match command {
+        ArrayCommand::ReadBulk { sectors, .. } => sectors.len(),
+        _ => 0,
+    };
+    commands.map(count_sectors).sum()
+}
+
 #[test]
 fn a_successor_loads_bodies_on_demand_and_then_newest_first() {
     let mut world = World::new(1_024, 2, 1_024, VolumeConfig::default());
@@ -117,9 +125,9 @@ fn an_unreadable_body_fails_only_its_sector_until_that_is_written() {
 }
 
 #[test]
-fn the_background_load_grows_from_one_batch_to_eight_for_all_homes_together() {
+fn the_background_load_grows_from_128_sectors_to_4096_for_all_homes_together() {
     let config = VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() };
-    let mut world = World::new(16_384, 16, 16, config);
+    let mut world = World::new(131_072, 16, 16, config);
     let signer = world.start_signer();
     let mut open_counts = Vec::new();
     while world.signers[signer].state.get_unloaded_count() > 0 {
@@ -127,11 +135,11 @@ fn the_background_load_grows_from_one_batch_to_eight_for_all_homes_together() {
             world.run_round_trip(signer, array);
             let homes = &world.signers[signer].connections[..16];
             let commands = homes.iter().flat_map(|connection| &connection.unordered_commands);
-            open_counts.push(commands.filter(|command| matches!(command, ArrayCommand::Read { .. })).count());
+            open_counts.push(count_bulk_sectors(commands));
         }
     }
     open_counts.retain(|&count| count > 0);
-    assert_eq!((open_counts[0], open_counts.iter().max()), (128, Some(&1_024)));
+    assert_eq!((open_counts[0], open_counts.iter().max()), (128, Some(&4_096)));
 }
 
 #[test]
@@ -144,11 +152,13 @@ fn the_whole_volume_is_loaded_in_small_batches_and_after_an_outage() {
     world.arrays[1].read_fault = Some((7, ReadError::Unavailable(*UNAVAILABILITY)));
     world.run_round_trip(signer, 0);
     world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    let requested_count = count_bulk_sectors(world.signers[signer].connections[1].unordered_commands.iter());
     while world.run_round_trip(signer, 0) | world.run_round_trip(signer, 1) {
         let connections = world.signers[signer].connections.iter();
-        assert!(connections.map(|connection| connection.unordered_commands.len()).max() <= Some(128));
+        let mut commands = connections.flat_map(|connection| &connection.unordered_commands);
+        assert!(commands.all(|command| count_bulk_sectors([command].into_iter()) <= 128));
     }
-    assert!(world.signers[signer].state.get_unloaded_count() >= 493);
+    assert_eq!(world.signers[signer].state.get_unloaded_count() as usize, 500 - requested_count + 1);
 
     world.arrays[1].clear_faults();
     world.deliver_event(signer, 1, ArrayEvent::Availability(Ok(())));

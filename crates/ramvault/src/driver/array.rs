@@ -1,7 +1,11 @@
 //! One array's writer, joined to its sockets.
 
+use std::sync::Arc;
+
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayWriter, EncodedEntry, Peer, Slot, Timestamp};
+use ramvault_protocol::{
+    ArrayCommand, ArrayEvent, ArrayWriter, BodyBytes, EncodedEntry, Peer, Slot, Timestamp,
+};
 use ramvault_transport::{EndpointEvent, EndpointId, EndpointRef, Transport};
 
 use super::dispatch::Dispatcher;
@@ -57,6 +61,10 @@ impl ArrayConnection {
             have_links_changed: true,
             has_written: false,
         }
+    }
+
+    pub fn set_body_allocator(&mut self, copy_body: fn(&[u8]) -> Arc<BodyBytes>) {
+        self.writer.set_body_allocator(copy_body);
     }
 
     pub fn handle_command(&mut self, now: Timestamp, command: ArrayCommand) {

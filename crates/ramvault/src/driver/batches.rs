@@ -37,8 +37,12 @@ impl HomeBatches {
             (batch.start, batch.sector_count) = (now, 0);
             self.pending_homes.push(home);
         }
-        batch.sector_count +=
-            if let ArrayCommand::Write { writes, .. } = &command { writes.len() } else { 1 };
+        batch.sector_count += match &command {
+            ArrayCommand::Write { writes, .. } => writes.len(),
+            // A delay would count as a queue in the network.
+            ArrayCommand::ReadBulk { .. } => MAX_BATCH_SECTORS,
+            _ => 1,
+        };
         batch.commands.push(command);
     }
 

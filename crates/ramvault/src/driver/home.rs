@@ -4,13 +4,12 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ramvault_protocol::{ArrayCommand, ArrayEvent, StoredValue, Timestamp};
+use ramvault_protocol::{ArrayCommand, Timestamp};
 
 use super::array::Reports;
 use super::group::ArrayGroup;
 use super::mailbox;
 use super::network::ThreadOutput;
-use crate::SECTOR_BYTES;
 use crate::body_pool::allocate_body;
 
 pub(super) enum HomeInput {
@@ -27,6 +26,8 @@ pub(super) struct HomeThread {
 
 impl HomeThread {
     pub fn run(mut self) {
+        // The copy and its page fault stay off the volume thread.
+        self.group.arrays.iter_mut().for_each(|array| array.set_body_allocator(allocate_body));
         let (mut inputs, mut reports) = (Vec::new(), Reports::default());
         loop {
             self.inputs.receive_messages(usize::MAX, &mut inputs);
@@ -46,14 +47,6 @@ impl HomeThread {
     }
 
     fn send_reports(&self, reports: &mut Reports) {
-        // The copy and its page fault stay off the volume thread.
-        for (_, event) in &mut reports.events {
-            if let ArrayEvent::Read { result: Ok(StoredValue::Written(plaintext)), .. } = event
-                && plaintext.body.len() == SECTOR_BYTES
-            {
-                plaintext.body = allocate_body(&plaintext.body);
-            }
-        }
         if !reports.is_empty() {
             // The send fails only while the volume stops.
             let _ = self.outputs.send(ThreadOutput::Reports(mem::take(reports)));

@@ -313,6 +313,7 @@ impl Workload for VolumeWorkload {
                 let signer = &mut self.signers[index];
                 let is_label = matches!(event, ArrayEvent::Read { result: Ok(StoredValue::Label(_)), .. });
                 self.coverage.add("labels", is_label.into());
+                self.coverage.add("bulk_reads", matches!(event, ArrayEvent::BulkRead { .. }).into());
                 signer.volume.handle_event(signer.get_time(cluster), cluster.get_array(writer), event);
                 self.drain_signer(cluster, index);
             }
@@ -418,6 +419,7 @@ impl Workload for VolumeWorkload {
             "unknown_outcomes",
             "erasures",
             "labels",
+            "bulk_reads",
             "kept_inputs",
             "corrupt_sectors",
         ] {
