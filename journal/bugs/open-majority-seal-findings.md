@@ -5,4 +5,3 @@ The findings that are fixed have their own files.
 | finder | finding |
 |---|---|
 | a model, by reading | Between the daemons' upgrade and the rise of `min_release`, neither leases nor domain ids apply. See [failure domains](../failure-domains.md#renamed-domains) and `an_upgraded_array_refuses_a_fourth_voter_before_it_refuses_the_old_release` |
-| a model tester, by reading | `recover` discards a ready candidate's table, because the majority seal vacates its slot (`a_recovery_keeps_the_table_of_a_ready_successor`). A swap in that seal would wait for the candidate, which lags behind the undecodable writes |

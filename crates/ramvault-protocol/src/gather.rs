@@ -118,6 +118,8 @@ pub(crate) struct Gather {
     /// Set for a refill or a repair, which needs only a majority of answers once all these slots have responded.
     pub occupied_slots: Option<SlotSet>,
     replies: Vec<(Slot, ShardBatch)>,
+    /// What slots in `declined` have kept as candidates. It completes a decode, and counts in no quorum.
+    retained_shards: Vec<(Slot, ShardBatch)>,
 }
 
 impl Gather {
@@ -130,6 +132,7 @@ impl Gather {
             declined: SlotSet::default(),
             occupied_slots: None,
             replies: Vec::with_capacity(geometry.slot_count()),
+            retained_shards: Vec::new(),
         }
     }
 
@@ -158,12 +161,34 @@ impl Gather {
 
     /// Returns false, and ignores `shards`, for a repeated answer or one that lists other sectors.
     pub fn add_reply(&mut self, slot: Slot, shards: ShardBatch) -> bool {
-        let is_usable = !self.get_answered_slots().contains(slot)
-            && shards.iter_sectors().eq(self.request.sectors.iter().copied());
+        let is_usable = self.is_usable(slot, &shards);
         if is_usable {
+            self.retained_shards.retain(|&(other, _)| other != slot);
             self.replies.push((slot, shards));
         }
         is_usable
+    }
+
+    pub fn add_decline(&mut self, slot: Slot, shards: ShardBatch) {
+        self.declined.insert(slot);
+        if self.is_usable(slot, &shards) {
+            self.retained_shards.retain(|&(other, _)| other != slot);
+            self.retained_shards.push((slot, shards));
+        }
+    }
+
+    fn is_usable(&self, slot: Slot, shards: &ShardBatch) -> bool {
+        !self.get_answered_slots().contains(slot)
+            && shards.iter_sectors().eq(self.request.sectors.iter().copied())
+    }
+
+    /// Returns the answers, and then the retained shards.
+    pub fn iter_shards(&self, index: usize) -> impl Iterator<Item = (Slot, SectorShards<'_>)> {
+        self.iter_batches().map(move |(slot, shards)| (*slot, shards.get(self.geometry, index)))
+    }
+
+    pub fn iter_batches(&self) -> impl Iterator<Item = &(Slot, ShardBatch)> {
+        self.replies.iter().chain(&self.retained_shards)
     }
 
     pub fn iter_answers(&self, index: usize) -> impl Iterator<Item = (Slot, SectorShards<'_>)> {
@@ -210,7 +235,7 @@ impl Gather {
 
     /// `version` must be the result of [`Self::find_newest_version`].
     pub fn decode(&self, code: &mut ErasureCode, index: usize, version: Version) -> Resolution {
-        decode_version(self.geometry, code, self.request.sectors[index], version, self.iter_answers(index))
+        decode_version(self.geometry, code, self.request.sectors[index], version, self.iter_shards(index))
     }
 
     /// Returns the slots that answered with a valid tag, yet with a stale version or a wrong shard.
@@ -259,7 +284,7 @@ impl Gather {
 
     /// Erases the collected shards of the sector at `index` that are older than the committed `version`.
     pub fn supersede(&mut self, index: usize, version: Version) {
-        for (_, shards) in &mut self.replies {
+        for (_, shards) in self.replies.iter_mut().chain(&mut self.retained_shards) {
             shards.supersede(self.geometry, index, version, self.request.position);
         }
     }

@@ -98,6 +98,9 @@ pub enum Body {
     FetchDeclined {
         request_id: u64,
         progress: Progress,
+        /// Empty unless the sender has kept its table as a candidate. They may be stale, so they name no version.
+        #[serde(default, with = "crate::message::since_version_6")]
+        shards: ShardBatch,
     },
     /// Lets catch-up and spare removal proceed without a writer. It never counts toward a commit.
     Status {

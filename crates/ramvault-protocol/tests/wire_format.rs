@@ -187,7 +187,7 @@ fn create_version_5_messages() -> Vec<Message> {
             header_coverage: HeaderCoverage::Unknown,
             expects_seal: false,
         }),
-        Body::FetchDeclined { request_id: 1000, progress },
+        Body::FetchDeclined { request_id: 1000, progress, shards: ShardBatch::default() },
         Body::ProbeReply {
             probe_id: 61,
             progress,

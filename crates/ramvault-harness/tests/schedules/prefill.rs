@@ -484,7 +484,7 @@ fn a_distant_candidate_takes_one_seal_and_delays_no_commit() {
 }
 
 #[test]
-fn a_candidate_that_its_earlier_join_has_listed_does_not_vote() {
+fn a_candidate_that_its_earlier_join_has_listed_refills_before_it_votes() {
     let mut script = Script::start();
     let incumbent = script.founders[0];
     let joins = script.hold_messages(match_kind(MessageKind::Join));
@@ -500,7 +500,9 @@ fn a_candidate_that_its_earlier_join_has_listed_does_not_vote() {
     script.wait_until_stage(candidate, PrefillStage::Filling);
     script.kill(incumbent);
     script.release(joins);
-    script.wait_until_role(candidate, Role::Retired);
+    script.wait_until_role(candidate, Role::Refilling);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_status(candidate).role, Role::Refilling);
     assert!(script.get_record(0).find_slot(candidate.get_key()).is_some());
     script.resume_service(Written(V1));
 }

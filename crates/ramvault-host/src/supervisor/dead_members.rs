@@ -47,8 +47,8 @@ impl Supervisor {
                 Some((member.key, status.member.prefill?.stage))
             });
             let Some((key, stage)) = candidacy.flatten() else { return };
-            if stage > PrefillStage::Waiting {
-                // Only a member without shards can join.
+            if stage == PrefillStage::Filling {
+                // It may wait for the dead member's shards. A ready one swaps, or a majority seal needs its table.
                 candidate.cancel_candidacy();
             }
             slot.dead_members.record_declaration(key);

@@ -8,7 +8,7 @@ use super::{Member, PrefillKind, Role};
 use crate::message::Body;
 use crate::{NodeKey, Segment, Timestamp};
 
-/// A granted `Join` discards the filled table, so the swap gets this much time first.
+/// A granted `Join` takes the slot down for a refill, so the swap gets this much time first.
 const SWAP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct DeadMembers {

@@ -59,6 +59,13 @@ pub(super) struct Decode {
 }
 
 impl GatherTask {
+    /// A reply may have been delayed past a write that this member has applied since.
+    fn erase_superseded_shards(&self, shards: &mut ShardBatch) {
+        for (index, &version) in self.own_versions.iter().enumerate().take(shards.len()) {
+            shards.supersede(self.gather.geometry(), index, version, self.gather.request.position);
+        }
+    }
+
     /// Returns `None` if the sector needs more answers, unless `is_final` tells that none are expected.
     pub fn resolve_sector(&self, code: &mut ErasureCode, index: usize, is_final: bool) -> Option<Resolution> {
         let position = self.gather.request.position;
@@ -124,17 +131,25 @@ impl Member {
     /// Returns the answer to a peer or a candidate.
     pub(super) fn create_fetch_answer(&mut self, fetch: &Fetch) -> Body {
         if !self.is_voter() {
-            return Body::FetchDeclined { request_id: fetch.request_id, progress: self.get_progress() };
+            let shards = self.read_retained_shards(fetch);
+            return Body::FetchDeclined {
+                request_id: fetch.request_id,
+                progress: self.get_progress(),
+                shards,
+            };
         }
         self.create_fetch_reply(fetch, ReplyKind::ShardsAndHeader)
             .unwrap_or_else(|| Body::Status { progress: self.get_progress(), is_request: false })
     }
 
+    pub(super) fn is_valid_fetch(&self, fetch: &Fetch) -> bool {
+        fetch.sectors.len() <= self.refill_ranges.get_fetch_limit()
+            && fetch.sectors.iter().all(|&sector| self.ranges.contains(sector))
+    }
+
     /// Returns `None` until this member has applied the request's position.
     fn create_fetch_reply(&mut self, fetch: &Fetch, kind: ReplyKind) -> Option<Body> {
-        if fetch.sectors.len() > self.refill_ranges.get_fetch_limit()
-            || !fetch.sectors.iter().all(|&sector| self.ranges.contains(sector))
-        {
+        if !self.is_valid_fetch(fetch) {
             self.counters.refused_messages += 1;
             return None;
         }
@@ -206,10 +221,11 @@ impl Member {
         self.gathers.iter().position(|task| task.gather.request.request_id == request_id)
     }
 
-    pub(super) fn handle_fetch_declined(&mut self, from: Slot, request_id: u64) {
+    pub(super) fn handle_fetch_declined(&mut self, from: Slot, request_id: u64, mut shards: ShardBatch) {
         if let Some(task_index) = self.find_gather(request_id) {
             let mut task = self.gathers.swap_remove(task_index);
-            task.gather.declined.insert(from);
+            task.erase_superseded_shards(&mut shards);
+            task.gather.add_decline(from, shards);
             self.vote_without_repair(&task);
             self.advance_gather(task);
         }
@@ -220,12 +236,8 @@ impl Member {
             return self.handle_loss_probe_reply(from, request_id);
         }
         let Some(task_index) = self.find_gather(request_id) else { return };
-        let GatherTask { gather, own_versions, .. } = &mut self.gathers[task_index];
-        // The reply may have been delayed past a write that this member has applied since.
-        for (index, &version) in own_versions.iter().enumerate().take(shards.len()) {
-            shards.supersede(self.geometry, index, version, gather.request.position);
-        }
-        if gather.add_reply(from, shards) {
+        self.gathers[task_index].erase_superseded_shards(&mut shards);
+        if self.gathers[task_index].gather.add_reply(from, shards) {
             let task = self.gathers.swap_remove(task_index);
             let latency = self.now.saturating_sub(task.start_time).min(MAX_FETCH_LATENCY);
             self.fetch_latency = (self.fetch_latency * 7 + latency) / 8;

@@ -39,6 +39,11 @@ impl Member {
         self.get_progress()
     }
 
+    /// Returns whether this joiner still has cells from its time as a candidate.
+    pub fn has_retained_table(&self) -> bool {
+        self.get_retained_version().is_some()
+    }
+
     /// Visits every written cell and every buffered shard, and checks the cells' tags.
     pub fn visit_shards<'a>(&'a self, mut visit: impl FnMut(HeldShard<'a>)) {
         let storage = &self.storage;
@@ -82,7 +87,7 @@ impl Member {
         let gathered = self
             .gathers
             .iter()
-            .flat_map(|task| task.gather.iter_replies())
+            .flat_map(|task| task.gather.iter_batches())
             .map(|(slot, shards)| (*slot, shards));
         let caught_up = self.catch_up.iter_replies().map(|reply| (reply.from, &reply.shards));
         let decodes = self.gathers.iter().filter_map(|task| task.decode.as_ref());

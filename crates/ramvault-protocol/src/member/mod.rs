@@ -37,6 +37,7 @@ mod refill_window;
 mod repair;
 mod replacement;
 mod replication;
+mod retained_table;
 mod scrub;
 mod sequence;
 
@@ -158,6 +159,8 @@ pub struct Member {
     disconnected_slots: crate::SlotSet,
     /// Set while the role is `Prefilling`.
     prefill: Option<prefill::Prefill>,
+    /// A joiner that was a candidate may hold shards that writes above this version have replaced.
+    retained_version: Option<crate::Version>,
     candidates: candidates::Candidates,
     host_refill_limit: Option<refill::HostLimit>,
     /// The last ranges that this member has decoded in this segment.
@@ -242,6 +245,7 @@ impl Member {
             refill_check: None,
             disconnected_slots: Default::default(),
             prefill: None,
+            retained_version: None,
             candidates: candidates::Candidates::default(),
             sent_ranges: VecDeque::new(),
             host_refill_limit: None,
@@ -491,7 +495,8 @@ impl Member {
                 self.handle_prepare(from, ballot, round_trip)
             }
             Body::CatchUp { request_id, .. } if !self.is_voter() => {
-                self.send_to_slot(from, Body::FetchDeclined { request_id, progress: self.get_progress() })
+                let (progress, shards) = (self.get_progress(), Default::default());
+                self.send_to_slot(from, Body::FetchDeclined { request_id, progress, shards })
             }
             // A member that is still refilling cannot tell "never written" from "not copied yet".
             _ if !self.is_voter() => self.send_status(from),
@@ -525,8 +530,8 @@ impl Member {
                 self.handle_tag_check_reply(from, request_id);
                 self.handle_fetch_reply(from, request_id, shards)
             }
-            Body::FetchDeclined { request_id, .. } => {
-                self.handle_fetch_declined(from, request_id);
+            Body::FetchDeclined { request_id, shards, .. } => {
+                self.handle_fetch_declined(from, request_id, shards);
                 self.handle_catch_up_declined(from, request_id)
             }
             Body::CatchUpReply { request_id, progress, through, shards } => {

@@ -156,6 +156,8 @@ impl Member {
     }
 
     fn handle_prefill_reply(&mut self, from: Slot, hold: Option<Version>, needs_promise: bool) {
+        let responsive_slots: SlotSet =
+            self.get_other_slots().iter().filter(|&slot| !self.guess_is_silent(slot)).collect();
         let Some(Prefill { status, holders, highest_hold, behind_since, request_time, .. }) =
             &mut self.prefill
         else {
@@ -174,8 +176,11 @@ impl Member {
         };
         (*holders, status.refusing_voters) = (holders.union(voter), status.refusing_voters.difference(voter));
         *highest_hold = hold.max(*highest_hold);
-        let is_behind =
-            status.stage == PrefillStage::Ready && !status.is_copying && self.sequence.applied() < hold;
+        // Without a read quorum no new candidate could fill, and a majority seal needs these shards.
+        let is_behind = status.stage == PrefillStage::Ready
+            && !status.is_copying
+            && self.sequence.applied() < hold
+            && responsive_slots.len() >= self.geometry.read_quorum();
         *behind_since = is_behind.then(|| behind_since.unwrap_or(self.now));
         if behind_since.is_some_and(|since| since + CATCH_UP_TIMEOUT <= self.now) {
             return self.abandon_prefill();

@@ -265,7 +265,9 @@ impl Member {
         for (index, write) in shards.iter(self.geometry).enumerate() {
             self.storage.get_cells().prefetch(index, &mut upcoming);
             if write.content == Content::Unknown {
-                if self.storage.invalidate_unwritten(write.sector) {
+                if self.retained_version.is_some() {
+                    self.mark_version_unknown(write.sector, refill.base);
+                } else if self.storage.invalidate_unwritten(write.sector) {
                     self.repair.add_unknown_sector(write.sector, refill.base);
                     self.mark_damaged(write.sector);
                 }

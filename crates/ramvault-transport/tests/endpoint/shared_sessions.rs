@@ -118,7 +118,8 @@ fn a_flood_in_one_array_neither_fills_nor_delays_the_queue_of_another() {
 fn a_seal_does_not_wait_behind_the_refill_of_another_array() {
     let mut network = Network::start();
     let (arrays, ..) = add_arrays(&mut network, 2);
-    let body = Body::FetchDeclined { request_id: 0, progress: Default::default() };
+    let body =
+        Body::FetchDeclined { request_id: 0, progress: Default::default(), shards: Default::default() };
     let bulk_transmit = Transmit { destination: FIRST_SLOT, message: Message { segment: Segment(0), body } };
     for _ in 0..30_000 {
         assert!(network.send_from(1, arrays[0].ids[1], &bulk_transmit));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ramvault_protocol::{PrefillKind, RecoverOrder, Role, SlotSet, Timestamp};
+use ramvault_protocol::{PrefillKind, PrefillStage, RecoverOrder, Role, SlotSet, Timestamp};
 
 use super::{Adversary, Expiry, list_live_nodes};
 use crate::simulator::cluster::RuleAction;
@@ -68,8 +68,12 @@ impl Adversary {
         ];
         let (kinds, outage_probability) = (self.random.choose(&kinds), self.random.choose(&[0.0, 0.5]));
         let (mut slots, mut hidden_nodes) = (Vec::from_iter(0..geometry.slot_count()), Vec::new());
+        // Often first the slots whose candidate has shards, which a majority seal lists.
+        let mut filled_slots = self.list_filled_slots(cluster, array);
+        filled_slots.retain(|_| self.random.draw_bool(0.7));
         while !slots.is_empty() {
-            let slot = slots.swap_remove(self.random.draw_index(slots.len()));
+            let index = filled_slots.pop().and_then(|slot| slots.iter().position(|&other| other == slot));
+            let slot = slots.swap_remove(index.unwrap_or_else(|| self.random.draw_index(slots.len())));
             let member =
                 cluster.get_record(array).slots[slot].member.map(|member| NodeId::from_key(member.key));
             let is_allowed = count_missing_slots_with(cluster, array, slot) <= loss_count;
@@ -143,10 +147,10 @@ impl Adversary {
             if cluster.get_member(node).may_have_live_incumbent() {
                 cluster.set_dead_members(node, &members, PrefillKind::Standby);
             }
-            if cluster.get_member(node).role() == Role::Prefilling
+            if cluster.get_prefill_status(node).is_some_and(|status| status.stage == PrefillStage::Filling)
                 && !cluster.get_member(node).may_have_live_incumbent()
             {
-                // A standby with shards cannot become a joiner, so the host starts another enclave.
+                // It may wait for the dead member's shards, so the host starts a joiner instead.
                 cluster.request_leave(node, u8::MAX, SlotSet::default());
             }
         }

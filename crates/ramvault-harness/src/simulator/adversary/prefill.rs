@@ -1,6 +1,6 @@
 //! Candidates: the host starts successors and standbys, ends some early, and asks incumbents to hand over.
 
-use ramvault_protocol::{PrefillKind, SlotSet};
+use ramvault_protocol::{PrefillKind, PrefillStage, SlotSet};
 
 use super::{Adversary, Expiry, list_live_nodes};
 use crate::simulator::{Cluster, NodeId};
@@ -65,6 +65,20 @@ impl Adversary {
         } else if self.may_take_down(cluster, array, slot) {
             cluster.kill(candidate);
         }
+    }
+
+    pub(super) fn list_filled_slots(&self, cluster: &Cluster, array: usize) -> Vec<usize> {
+        let has_shards = |&&candidate: &&NodeId| {
+            cluster.get_array(candidate) == array
+                && cluster
+                    .get_prefill_status(candidate)
+                    .is_some_and(|status| status.stage > PrefillStage::Waiting)
+        };
+        self.candidates
+            .iter()
+            .filter(has_shards)
+            .map(|&candidate| get_slot_index(cluster, candidate))
+            .collect()
     }
 
     fn iter_successors(&self, cluster: &Cluster) -> impl Iterator<Item = NodeId> {

@@ -7,6 +7,7 @@ mod old_signers;
 mod open_writes;
 mod permission;
 mod refill;
+mod retained_tables;
 
 use std::ops::Range;
 use std::time::Duration;

@@ -151,27 +151,6 @@ fn a_home_loses_a_write_that_was_stable_on_one_member_before_the_seal() {
     check_recovery_with(script, |_| Corrupt);
 }
 
-/// The 9 voters and the successor have a read quorum of shards.
-#[test]
-#[should_panic(expected = "sector 0")]
-fn a_recovery_keeps_the_table_of_a_ready_successor() {
-    let mut script = Script::start();
-    let dead_members = script.founders[..4].to_vec();
-    let successor = start_ready_successor(&mut script, 0);
-    script.kill(dead_members[0]);
-    restart_members(&mut script, 1..4);
-    script.run_for(SETTLING_TIME);
-    script.order_recovery(0, &dead_members);
-    script.wait_until("the seal ends", has_majority_sealed);
-    script.run_for(SETTLING_TIME);
-    if script.is_alive(successor) {
-        script.set_route(0, 0, successor);
-    } else {
-        restart_members(&mut script, 0..1);
-    }
-    check_recovery(script, Written(V1));
-}
-
 /// The three members that had proven the loss are dead, and the joiners store the write before they learn `stable`.
 #[test]
 fn a_stable_write_without_shards_blocks_no_level() {
