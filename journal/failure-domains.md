@@ -30,7 +30,7 @@ A vacant or silent slot keeps its domain: its member may be alive, and its host 
 - A retired host can still refill its former slot if its domain has capacity. That adds redundancy, but the layout does not list the voter, and it may take the capacity of a standby.
 - Two slots that are down cannot trade two full domains, which takes three unfinished moves to plan. Admitting the first on the second's promise would list four members, one only silent. With 5 domains one always has capacity, so a `move` resolves it.
 - A host that misses a layout takes no slot of another domain until it has caught up (see below).
-- An upgraded volume has neither leases nor ids from the restart of its daemons until `upgrade` raises `min_release`: members of version 5 would drop the ids.
+- An upgraded volume has neither leases nor ids from the restart of its daemons until its last member of 0.3.0 has left. See [below](#the-upgrade-window).
 
 ## Renamed domains
 
@@ -45,7 +45,20 @@ A retired host that missed a rename counted as a new domain, and became a fourth
 
 A new layout causes no seal: the record takes a generation only with a new name. The slot's own generation does not count, so a host that claims a huge one blocks the other slots' moves only until its own slot has moved.
 
-The upgrade window stays open. A proposer of version 5 admits any joiner, and a host that was retired before the upgrade runs 0.3.0 too, so no code of this release takes part.
+## The upgrade window
+
+The ids first waited for format 6, and so for `min_release`, which `--keep-min-release` postpones without a limit. Only members decide records, so an array now lists the ids as soon as all its members have one release. A joiner of another release removes them again.
+
+What remains needs an enclave of 0.3.0:
+
+| that enclave | why no member can refuse the fourth voter |
+|---|---|
+| votes | It proposes any joiner, and tells no domain. New members could only refuse its `Accept`. But an accepted record may be decided, so every later ballot must adopt it, and the refusal would seal the array for good |
+| asks to join | It tells no domain, so a retired host's enclave looks like that of a rollback, which `min_release` still has to admit. If its host runs 0.3.0 too, no code of this release runs there |
+
+Nor can a retired host of this release refrain: if it reaches no daemon, its history is that of an ordinary reboot ([the case](bugs/retired-host-renewed-its-own-lease.md) that was open in 0.3.0).
+
+**Possible, and not built.** Daemons could again grant leases during the window, which would stop a candidate that waits under a stopped daemon, or on a dropped standby. Commands could keep a retired host's capacity reserved, but five domains then cannot heal a dead machine.
 
 ## The identity of a machine
 

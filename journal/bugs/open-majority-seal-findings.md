@@ -4,4 +4,4 @@ The findings that are fixed have their own files.
 
 | finder | finding |
 |---|---|
-| a model, by reading | Between the daemons' upgrade and the rise of `min_release`, neither leases nor domain ids apply. See [failure domains](../failure-domains.md#renamed-domains) and `an_upgraded_array_refuses_a_fourth_voter_before_it_refuses_the_old_release` |
+| a model, by reading | While an enclave of 0.3.0 votes or asks to join, neither leases nor domain ids apply. See [failure domains](../failure-domains.md#the-upgrade-window) and `an_array_with_a_voter_of_the_old_release_refuses_a_fourth_voter` |

@@ -166,7 +166,7 @@ pub struct Record {
     /// The newest segment whose record a majority seal proposed, or 0.
     #[serde(default, with = "crate::message::since_version_6")]
     pub majority_segment: Segment,
-    /// Empty unless `format` is at least 6.
+    /// In format 5, empty while the members have different releases.
     #[serde(default, with = "crate::message::since_version_6")]
     pub domains: SlotDomains,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ramvault_harness::simulator::ReadValue::Written;
 use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, MessageKind, NodeId};
-use ramvault_protocol::{PrefillKind, PrefillStage, Role, Slot, SlotSet};
+use ramvault_protocol::{PrefillKind, PrefillStage, RecordFormat, Release, Role, Slot, SlotSet};
 
 use crate::script::*;
 
@@ -176,28 +176,59 @@ fn a_majority_seal_lists_only_the_joiners_that_their_domain_has_capacity_for() {
     assert_eq!(count_voters(&script, nodes), 2);
 }
 
-#[test]
-fn an_upgraded_array_lists_its_domains_once_it_refuses_the_old_release() {
+/// Starts an array whose `min_release` still admits `FIRST_RELEASE`.
+fn start_upgraded_array() -> Script {
     let mut script = Script::start_with(|config| {
         (config.has_domains, config.founder_release) = (true, FIRST_RELEASE + 1);
     });
+    script.wait_until("the record has every domain", |cluster| cluster.has_all_domains(0));
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_record(0).format, RecordFormat::V5);
+    script
+}
+
+fn replace_member_by_release(
+    script: &mut Script,
+    slot: usize,
+    domain_index: usize,
+    release: Release,
+) -> NodeId {
+    let member = script.get_members(0)[slot];
+    script.kill(member);
+    let node = script.start_clone(0, slot, release);
+    script.set_domain(node, domain_index);
+    script.set_route(0, slot, node);
+    node
+}
+
+#[test]
+fn an_upgraded_array_lists_its_domains_while_it_has_no_member_of_the_old_release() {
+    let mut script = start_upgraded_array();
+    let node = replace_member_by_release(&mut script, 3, 1, FIRST_RELEASE);
+    script.wait_until_role(node, Role::Voter);
     let segment = script.get_record(0).segment;
     script.run_for(SETTLING_TIME);
     assert_eq!((script.get_record(0).segment, &script.get_record(0).domains), (segment, &Default::default()));
-    let member = script.founders[0];
-    script.request_min_release(member, FIRST_RELEASE + 1);
+    replace_member_by_release(&mut script, 3, 1, FIRST_RELEASE + 1);
     script.wait_until("the record has every domain", |cluster| cluster.has_all_domains(0));
     script.resume_service(Written(V1));
 }
 
-/// Voters of protocol version 5 drop the domains, so no record has them before `min_release` excludes those.
+#[test]
+fn an_upgraded_array_refuses_a_fourth_voter_before_it_refuses_the_old_release() {
+    let mut script = start_upgraded_array();
+    let node = replace_member_by_release(&mut script, 3, 0, FIRST_RELEASE + 1);
+    assert_refusal(&mut script, node);
+}
+
+/// A voter of protocol version 5 tells no domain, and proposes any joiner (journal/failure-domains.md).
 #[test]
 #[should_panic(expected = "domain limit")]
-fn an_upgraded_array_refuses_a_fourth_voter_before_it_refuses_the_old_release() {
-    let mut script = Script::start_with(|config| {
-        (config.has_domains, config.founder_release) = (true, FIRST_RELEASE + 1);
-    });
-    let node = replace_member(&mut script, 3, 0, None);
+fn an_array_with_a_voter_of_the_old_release_refuses_a_fourth_voter() {
+    let mut script = start_upgraded_array();
+    let node = replace_member_by_release(&mut script, 12, 4, FIRST_RELEASE);
+    script.wait_until_role(node, Role::Voter);
+    let node = replace_member_by_release(&mut script, 3, 0, FIRST_RELEASE + 1);
     assert_refusal(&mut script, node);
 }
 

@@ -15,12 +15,18 @@ impl Member {
     /// Call it after the domain or the record has changed.
     pub(super) fn request_domain_update(&mut self) {
         self.reasons.has_domain_update = self.is_listed()
-            && self.supports_majority_seal()
+            && self.may_list_domains(&self.record)
             && self.domain.is_some()
             && !self.record.domains.has_domain(self.slot, self.domain);
         if self.reasons.has_domain_update {
             self.add_request();
         }
+    }
+
+    /// A member of protocol version 5, of this record or of `next`, would pass `next` on without its domains.
+    fn may_list_domains(&self, next: &Record) -> bool {
+        next.format >= RecordFormat::V6
+            || (self.has_only_own_release(&self.record) && self.has_only_own_release(next))
     }
 
     pub(super) fn has_domain_capacity(&self, slot: Slot, domain: Option<DomainId>) -> bool {
@@ -61,8 +67,7 @@ impl Member {
                 record.domains.rename_domain(slot, domain);
             }
         }
-        // A member of protocol version 5 would pass the record on without them.
-        if record.format < RecordFormat::V6 {
+        if !self.may_list_domains(record) {
             record.domains = SlotDomains::default();
         }
     }

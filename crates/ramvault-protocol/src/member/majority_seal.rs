@@ -41,9 +41,12 @@ impl Member {
     /// Returns the format of a next record that has `min_release`. Members of this member's release have its protocol
     /// version, and `min_release` keeps earlier releases from joining.
     pub(super) fn choose_record_format(&self, min_release: Release) -> RecordFormat {
-        let release = self.identity.release;
-        let has_one_release = self.record.iter_members().all(|(_, member)| member.release == release);
-        if has_one_release && min_release == release { RecordFormat::V6 } else { self.record.format }
+        let is_upgraded = self.has_only_own_release(&self.record) && min_release == self.identity.release;
+        if is_upgraded { RecordFormat::V6 } else { self.record.format }
+    }
+
+    pub(super) fn has_only_own_release(&self, record: &Record) -> bool {
+        record.iter_members().all(|(_, member)| member.release == self.identity.release)
     }
 
     pub(super) fn supports_majority_seal(&self) -> bool {

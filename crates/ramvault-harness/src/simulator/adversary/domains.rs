@@ -1,6 +1,6 @@
 //! Hosts with an outdated layout start enclaves in any failure domain, also a full one.
 
-use ramvault_protocol::PrefillStage;
+use ramvault_protocol::{PrefillStage, RecordFormat};
 
 use super::{Adversary, list_live_nodes};
 use crate::simulator::{Cluster, NodeId};
@@ -8,6 +8,8 @@ use crate::simulator::{Cluster, NodeId};
 impl Adversary {
     pub(super) fn draw_domain(&mut self, cluster: &mut Cluster, node: NodeId) {
         if self.stop_time.is_none()
+            // In format 5, a joiner of another release removes the domains from the record.
+            && cluster.get_record(cluster.get_array(node)).format == RecordFormat::V6
             && cluster.has_all_domains(cluster.get_array(node))
             && self.random.draw_bool(0.7)
         {
