@@ -87,8 +87,16 @@ fn a_local_cluster_cannot_be_drained() {
 
 #[test]
 fn failed_upgrade_restarts_member_later() {
-    // It has timed out once on shared enclaves (journal/bugs/open-failed-upgrade-on-shared-enclaves.md).
-    let arguments = ["--arrays", "1", "--sectors", "1000", crate::support::LITERAL];
+    resume_failed_upgrade(&[]);
+}
+
+#[test]
+fn failed_upgrade_restarts_a_dedicated_enclave_later() {
+    resume_failed_upgrade(&[crate::support::LITERAL]);
+}
+
+fn resume_failed_upgrade(layout_arguments: &[&str]) {
+    let arguments = [&["--arrays", "1", "--sectors", "1000"], layout_arguments].concat();
     let (cluster, mut hosts) =
         TestDeployment::start(&["a", "b", "c", "d", "e"], "").create_volume(&arguments);
     assert_success(cluster.write_sector(7, b"marker"));
@@ -103,7 +111,13 @@ fn failed_upgrade_restarts_member_later() {
         cluster.run(&["upgrade", &binary, "--margin", "2", "--timeout-seconds", "1"]),
         "array 0 slot 0",
     );
-    wait_until("the other array has settled", || cluster.get_status().arrays[1].count_voters() == 13);
+    // A shared enclave has a member of the other array too.
+    wait_until("the other array has settled", || {
+        cluster.get_status().arrays[1]
+            .members
+            .iter()
+            .all(|member| member.is_voter() || member.pid == Some(pid))
+    });
 
     // The layout now replaces slot 0, which becomes one of the last 10 voters.
     hosts[1].kill();

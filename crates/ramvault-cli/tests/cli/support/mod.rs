@@ -254,7 +254,9 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
-        if std::thread::panicking() {
+        // A deployment's hosts are dropped first, and print their own logs.
+        let log_path = self.cluster.directory().get_log_path(ramvault_host::LOCAL_HOST_NAME);
+        if std::thread::panicking() && log_path.exists() {
             eprintln!("{}", String::from_utf8_lossy(&self.run(&["status"]).stdout));
             print_host_log(self.cluster.directory(), ramvault_host::LOCAL_HOST_NAME);
         }
