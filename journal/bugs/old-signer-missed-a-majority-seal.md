@@ -27,7 +27,10 @@
 
 **Tests.** `schedules/majority_seal/old_signers.rs`. Three of its five failed before the fix.
 
-## Open: an old signer cannot attach beside a lost line
+## An old signer cannot attach beside a lost line
 
 Seed 40159453 on fc328dae fails with `durability`. A majority seal lost one line's body, and its signer was fenced before its rewrite committed. The next signer attached by that line's header. The one after it had protocol version 5, which drops headers, so its attach failed as `Corrupt`, and with it a call on another sector.
-The oracle exempts such a signer only for the lost sector itself, and was left so. No other data is lost, and a signer of this release attaches.
+No other data is lost, and a signer of this release attaches.
+
+No member can fix it. The old signer names a line's sector only by its label, which is coded like the body and so is lost with it. Members have no key to make a label from the header. If they reported the line as empty, the signer would read that sector's older value from its home. So the refusal is the only right answer.
+The oracle now accepts `Corrupt` for any sector from a signer of version 5 that has not attached, once the cache array has had an undecodable write.

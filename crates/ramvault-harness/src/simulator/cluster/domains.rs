@@ -1,6 +1,6 @@
 //! The failure domains of the simulated enclaves.
 
-use ramvault_protocol::{DomainId, Slot};
+use ramvault_protocol::{DomainId, Release, Slot};
 
 use super::{Cluster, NodeId};
 
@@ -21,8 +21,10 @@ impl Cluster {
     }
 
     /// Puts a new enclave into the domain of its slot. The initial members fill one domain after the other.
-    pub(super) fn set_initial_domain(&mut self, id: NodeId, slot: Slot) {
-        if self.config.has_domains {
+    pub(super) fn set_initial_domain(&mut self, id: NodeId, slot: Slot, release: Release) {
+        // A release with protocol version 5 has no domains.
+        let has_version_5 = !self.config.version_5_slots.is_empty() && release <= self.config.founder_release;
+        if self.config.has_domains && !has_version_5 {
             let initial_domain = create_domain_id(slot.index() / self.config.geometry.loss_tolerance());
             let domain = self.get_record(self.get_array(id)).domains.get_domain(slot);
             self.set_domain_id(id, domain.unwrap_or(initial_domain));

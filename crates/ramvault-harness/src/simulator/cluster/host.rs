@@ -63,7 +63,7 @@ impl Cluster {
             Peer::Member(identity),
             Process::Member { service, slot, view_index },
         ));
-        self.set_initial_domain(id, slot);
+        self.set_initial_domain(id, slot, release);
         id
     }
 
