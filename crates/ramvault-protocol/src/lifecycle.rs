@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use ramvault_codec::compute_digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{ArrayId, RecordFormat};
@@ -9,6 +10,15 @@ use crate::{ArrayId, RecordFormat};
 /// The id of a volume's home array 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeId(pub ArrayId);
+
+impl VolumeId {
+    /// Returns the import source of a new volume that restores this one's backup.
+    ///
+    /// It is no volume's id, so a restore and a migration never accept the same target.
+    pub fn derive_restore_id(self) -> Self {
+        Self(ArrayId(compute_digest(&[b"ramvault restore 1".as_slice(), &self.0.0].concat())))
+    }
+}
 
 /// Writes the first 8 bytes in hexadecimal.
 impl fmt::Display for VolumeId {

@@ -213,7 +213,8 @@ impl Credential {
             let line_count = self.cache.sector_count;
             VolumeLayout::new(self.capacity, self.homes.len(), line_count, SECTOR_BYTES, placement_key)
         };
-        create_layout().expect("creation and parsing validate the shape")
+        let layout = create_layout().expect("creation and parsing validate the shape");
+        layout.with_imports(self.cache.import_source.is_some())
     }
 }
 

@@ -63,6 +63,15 @@ pub enum Error {
     /// The sector index, payload or batch is not valid, or the volume is retired or importing.
     #[error("invalid argument: {0}")]
     InvalidArgument(InvalidArgument),
+    /// A restore took the sector from a backup, and could not prove it current. Only
+    /// [`Volume::inspect`](crate::Volume::inspect) reads it until it is [accepted](crate::Volume::accept).
+    #[error(
+        "unverified: sector {sector} comes from a backup, may be outdated, and refuses until it is accepted"
+    )]
+    Unverified {
+        /// The first such sector of the call.
+        sector: u64,
+    },
     /// Attach only: the options are not valid, or the addresses do not fit the credential.
     #[error("invalid configuration: {0}")]
     InvalidConfiguration(String),
@@ -127,7 +136,10 @@ impl From<VolumeError> for Error {
             }
             VolumeError::Overloaded(cause) => Self::Overloaded { cause },
             VolumeError::OutcomeUnknown(cause) => Self::OutcomeUnknown { cause },
+            VolumeError::Unverified { sector } => Self::Unverified { sector },
             VolumeError::Corrupt(cause) => Self::Corrupt { cause },
+            // A `Snapshot` is open until its volume closes.
+            VolumeError::InvalidArgument(InvalidArgument::ClosedSnapshot) => Self::Closed,
             VolumeError::InvalidArgument(cause) => Self::InvalidArgument(cause),
         }
     }

@@ -46,10 +46,13 @@ mod online_migration;
 mod operation;
 mod options;
 mod overload;
+mod restore;
 mod sector;
+mod snapshot;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tuning;
+mod unverified;
 mod update;
 mod volume;
 
@@ -58,8 +61,9 @@ pub use ramvault_channel::{Evidence, Refusal};
 pub use ramvault_codec::Geometry;
 pub use ramvault_protocol::migration::{MigrationReport, Side as MigrationSide, Step as MigrationStep};
 pub use ramvault_protocol::volume::{
-    ArrayName, Corruption, InvalidArgument, LostSector, MAX_BATCH_SECTORS, Overload, ProbeReport,
-    UnavailableCause, UnknownCause, VolumeVersion as Version, WriteRouting,
+    ArrayName, CopyOutcome, Corruption, InvalidArgument, LostSector, MAX_BATCH_SECTORS, MAX_OFFERED_COPIES,
+    MAX_SNAPSHOTS, OfferMode, Overload, ProbeReport, UnavailableCause, UnknownCause,
+    VolumeVersion as Version, WriteRouting,
 };
 pub use ramvault_protocol::{
     Genesis, Lifecycle, MemberStates, NodeKey, Release, SlotSet, Unavailability, VolumeId,
@@ -83,7 +87,9 @@ pub use migration::{
 pub use online_migration::{OnlineMigrationReport, OnlineMigrationSpec};
 pub use operation::Operation;
 pub use options::Options;
+pub use restore::{BackupItems, RestoreSpec, migrate_with_backup, restore_volume};
 pub use sector::{BatchWrite, Sector, SectorState};
+pub use snapshot::{Scan, ScanItem, ScanValue, Snapshot};
 pub use tuning::Tuning;
 pub use update::{SectorUpdate, Updated};
 pub use volume::Volume;

@@ -37,7 +37,7 @@ impl Volume {
             damaged_sectors.sort_unstable();
             for sectors in damaged_sectors.chunks(window) {
                 for (sector, read) in
-                    Vec::from_iter(sectors.iter().map(|&sector| (sector, self.read(sector))))
+                    Vec::from_iter(sectors.iter().map(|&sector| (sector, self.inspect(sector))))
                 {
                     match read.await {
                         Ok(_) => {}

@@ -115,6 +115,9 @@ impl Metrics {
             | Outcome::UpdateReady(_)
             | Outcome::UpdateManyReady(_)
             | Outcome::Export(_)
+            | Outcome::Snapshot(_)
+            | Outcome::ScanBatch(_)
+            | Outcome::Offered(_)
             | Outcome::LifecycleChanged => return,
         };
         *count += 1;
@@ -132,7 +135,9 @@ impl Metrics {
             Error::OutcomeUnknown { .. } => &mut counters.outcome_unknown_count,
             Error::Corrupt { .. } => &mut counters.corrupt_count,
             Error::InvalidArgument(_) => &mut counters.invalid_argument_count,
-            Error::InvalidConfiguration(_) | Error::Closed | Error::System(_) => return,
+            Error::Unverified { .. } | Error::InvalidConfiguration(_) | Error::Closed | Error::System(_) => {
+                return;
+            }
         } += 1;
     }
 }

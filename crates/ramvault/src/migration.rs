@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Gives each of 64 homes one full read request. Reads and writes together stay within `max_open_operations`.
-const WINDOW: usize = 8192;
+pub(crate) const WINDOW: usize = 8192;
 pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A whole window waits in the queues, so an operation takes much longer than a signer's.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -66,12 +66,12 @@ pub struct MigrationSpec<'a> {
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 pub fn migrate_volume(spec: &MigrationSpec<'_>) -> Result<MigrationReport, MigrationError> {
-    run_migration(spec, &[], true)
+    run_migration(spec, &[], true, None)
 }
 
 /// Like [`migrate_volume`], but fails instead of fencing a connected signer.
 pub fn migrate_unused_volume(spec: &MigrationSpec<'_>) -> Result<MigrationReport, MigrationError> {
-    run_migration(spec, &[], false)
+    run_migration(spec, &[], false, None)
 }
 
 /// Like [`migrate_unused_volume`], for a retired source whose target lost an array before it was activated.
@@ -80,7 +80,7 @@ pub fn replace_migration_target(
     spec: &MigrationSpec<'_>,
     failed_targets: &[(&Credential, &Addresses)],
 ) -> Result<MigrationReport, MigrationError> {
-    run_migration(spec, failed_targets, false)
+    run_migration(spec, failed_targets, false, None)
 }
 
 /// Like [`replace_migration_target`], but fences a connected signer.
@@ -88,13 +88,26 @@ pub fn force_replace_migration_target(
     spec: &MigrationSpec<'_>,
     failed_targets: &[(&Credential, &Addresses)],
 ) -> Result<MigrationReport, MigrationError> {
-    run_migration(spec, failed_targets, true)
+    run_migration(spec, failed_targets, true, None)
 }
 
-fn run_migration(
+pub(crate) fn create_copy_options(attach_timeout: Duration) -> Options {
+    Options {
+        attach_timeout,
+        operation_timeout: OPERATION_TIMEOUT,
+        max_open_operations: 4 * WINDOW,
+        polling: false,
+        keep_volume_if_it_fits: false,
+        sender_thread_count: 0,
+        ..Options::default()
+    }
+}
+
+pub(crate) fn run_migration(
     spec: &MigrationSpec<'_>,
     failed_targets: &[(&Credential, &Addresses)],
     may_fence_signer: bool,
+    backup: Option<migration::BackupItems<'_>>,
 ) -> Result<MigrationReport, MigrationError> {
     let migration = Migration {
         source: spec.source.0.describe_volume(),
@@ -105,15 +118,7 @@ fn run_migration(
         retry_delay: RETRY_DELAY,
         lifecycle_attempt_count: 1,
     };
-    let options = Options {
-        attach_timeout: spec.attach_timeout,
-        operation_timeout: OPERATION_TIMEOUT,
-        max_open_operations: 4 * WINDOW,
-        polling: false,
-        keep_volume_if_it_fits: false,
-        sender_thread_count: 0,
-        ..Options::default()
-    };
+    let options = create_copy_options(spec.attach_timeout);
     let MigrationSpec { source, target, report_progress, .. } = *spec;
     let create_environment = |target| Volumes {
         source: Some(source),
@@ -127,9 +132,8 @@ fn run_migration(
         volume: failed.0.describe_volume(),
         environment: create_environment(failed),
     }));
-    let report = block_on(migration.replace_targets(&volumes, &failed_targets))?;
-    // The process may exit next, and the members must first get the detach notices.
-    volumes.drivers.take().iter().for_each(|driver| _ = block_on(driver.start_close()));
+    let report = block_on(migration.run_with_backup(&volumes, &failed_targets, backup))?;
+    volumes.close_attachments();
     Ok(report)
 }
 
@@ -156,6 +160,11 @@ pub(crate) struct Volumes<'a> {
 pub(crate) struct Attachment(pub Volume);
 
 impl Volumes<'_> {
+    /// The process may exit next, and the members must first get the detach notices.
+    pub fn close_attachments(&self) {
+        self.drivers.take().iter().for_each(|driver| _ = block_on(driver.start_close()));
+    }
+
     fn get_volume(&self, side: Side) -> (&Credential, &Addresses) {
         if side == Side::Source { self.source.expect("an offline migration") } else { self.target }
     }

@@ -63,6 +63,8 @@ pub struct Options {
     /// of memory per written sector, and reads the whole volume after each attach (`journal/preload.md`). It is off
     /// because it ignores the available memory. Turn it on for a volume that fits, but takes more than half.
     pub keep_volume_in_memory: bool,
+    /// A snapshot fails when it keeps more old values than this, at 4 KiB each. The default is 65,536.
+    pub max_snapshot_sectors: usize,
     /// Has no effect. Programs written for release 0.3.0 may set it.
     pub relay_interval: Option<Duration>,
     /// Switches for trade-offs.
@@ -84,6 +86,7 @@ impl Default for Options {
             write_routing: config.write_routing,
             keep_volume_if_it_fits: true,
             keep_volume_in_memory: config.keep_volume_in_memory,
+            max_snapshot_sectors: config.max_snapshot_sectors,
             tuning: Tuning::default(),
             relay_interval: None,
         }
@@ -105,6 +108,7 @@ impl Options {
         }
         let counts = [
             ("max_open_operations", self.max_open_operations, 1..=MAX_OPEN_OPERATIONS),
+            ("max_snapshot_sectors", self.max_snapshot_sectors, 1..=usize::MAX),
             ("home_thread_count", self.home_thread_count.unwrap_or(1), 1..=usize::MAX),
             ("sender_thread_count", self.sender_thread_count, 0..=MAX_SENDER_THREAD_COUNT),
         ];
@@ -148,6 +152,7 @@ impl Options {
             max_open_writes: self.max_open_operations.max(defaults.max_open_writes),
             read_cache_sectors: self.read_cache_sectors,
             write_routing: self.write_routing,
+            max_snapshot_sectors: self.max_snapshot_sectors,
             keep_volume_in_memory: self.keep_volume_in_memory || (may_keep_volume && does_volume_fit()),
             ..defaults
         }

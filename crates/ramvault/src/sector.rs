@@ -21,6 +21,17 @@ pub enum SectorState {
 }
 
 impl Sector {
+    /// Returns a backup's copy of a sector, for a restore. Without `data` it is discarded, or unwritten if `version` is.
+    pub fn from_backup(version: Version, data: Option<&[u8]>) -> Result<Self, Error> {
+        let content = match (data, version) {
+            (Some(_), Version::UNWRITTEN) => return Err(InvalidArgument::UnversionedCopy.into()),
+            (Some(data), _) => SectorContent::Written(copy_to_body(data)?),
+            (None, Version::UNWRITTEN) => SectorContent::Unwritten,
+            (None, _) => SectorContent::Discarded,
+        };
+        Ok(Self(SectorValue { version, content }))
+    }
+
     /// Returns the version that [`Volume::write_if`](crate::Volume::write_if) must expect.
     pub fn version(&self) -> Version {
         self.0.version
@@ -30,18 +41,22 @@ impl Sector {
     pub fn state(&self) -> SectorState {
         match self.0.content {
             SectorContent::Unwritten => SectorState::Unwritten,
-            SectorContent::Discarded => SectorState::Discarded,
-            SectorContent::Written(_) => SectorState::Written,
+            SectorContent::Unverified(None) if self.0.version == Version::UNWRITTEN => SectorState::Unwritten,
+            SectorContent::Discarded | SectorContent::Unverified(None) => SectorState::Discarded,
+            SectorContent::Written(_) | SectorContent::Unverified(Some(_)) => SectorState::Written,
             SectorContent::Lost => unreachable!("the read of a lost sector fails"),
         }
     }
 
     /// Returns [`SECTOR_BYTES`](crate::SECTOR_BYTES) bytes if the state is [`SectorState::Written`].
     pub fn data(&self) -> Option<&[u8]> {
-        match &self.0.content {
-            SectorContent::Written(body) => Some(body),
-            SectorContent::Unwritten | SectorContent::Discarded | SectorContent::Lost => None,
-        }
+        self.0.content.get_body().map(|body| &body[..])
+    }
+
+    /// Returns whether a restore took the sector from a backup, so that it may be outdated. Only a scan and
+    /// [`Volume::inspect`](crate::Volume::inspect) return such a sector.
+    pub fn is_unverified(&self) -> bool {
+        matches!(self.0.content, SectorContent::Unverified(_))
     }
 }
 

@@ -46,6 +46,11 @@ impl TestVolume {
         Self::start_with(capacity, |spec| create_migration_target(spec, self.credential.compute_volume_id()))
     }
 
+    /// Like [`start`](Self::start), for a volume that a backup of `source` can be restored into.
+    pub fn start_restore_target(source: crate::VolumeId, capacity: u64) -> Self {
+        Self::start_with(capacity, |spec| create_migration_target(spec, source.derive_restore_id()))
+    }
+
     fn start_with(
         capacity: u64,
         create_credential: impl FnOnce(&VolumeSpec) -> Result<Credential, CreateError>,

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::backup::LostSectors;
 use super::unreadable::UnreadableSectors;
 use super::{Attachment, Environment, Failure, Migration, MigrationError, MigrationReport, Result, Step};
 use crate::volume::{SectorContent, SectorValue, VolumeVersion};
@@ -21,6 +22,8 @@ pub(super) struct Comparison<'a, E: Environment> {
     target: &'a E::Attachment,
     /// Whether the target has a verified copy of the retired source, which stands in for a sector that fails there.
     pub was_verified: bool,
+    /// Set if a backup will replace the lost sectors.
+    pub lost_sectors: Option<&'a mut LostSectors>,
     step: Step,
     report: MigrationReport,
     /// For a batch of an online migration, the first value that was read of each unfinished sector. Reading
@@ -48,6 +51,7 @@ impl<'a, E: Environment> Comparison<'a, E> {
             source,
             target,
             was_verified: false,
+            lost_sectors: None,
             step: Step::Copy,
             report: MigrationReport::default(),
             snapshot: None,
@@ -106,6 +110,7 @@ impl<'a, E: Environment> Comparison<'a, E> {
             unreadable: UnreadableSectors::new(self.snapshot.is_some()),
             target_failure: None,
         };
+        remainder.unreadable.has_backup = self.lost_sectors.is_some();
         for index in 0.. {
             if index % SECTORS_PER_PROGRESS_REPORT == 0 && self.snapshot.is_none() {
                 self.environment.report_progress(self.step, index as u64, sectors.len() as u64);
@@ -130,7 +135,10 @@ impl<'a, E: Environment> Comparison<'a, E> {
             reads.extend(new_reads.next());
             match &expected {
                 Some(value) if actual.as_ref() == Some(value) => {
-                    self.count_sector(&value.content);
+                    self.report.count_sector(&value.content);
+                    if value.content == SectorContent::Lost {
+                        self.lost_sectors.iter_mut().for_each(|lost| lost.add_sector(sector, value.version));
+                    }
                     continue;
                 }
                 Some(value) if actual.is_some() || is_corrupt => {
@@ -176,15 +184,6 @@ impl<'a, E: Environment> Comparison<'a, E> {
         copy.content != SectorContent::Lost
             && failure.get_finality() > 0
             && (self.was_verified || has_lost_version)
-    }
-
-    fn count_sector(&mut self, content: &SectorContent) {
-        match content {
-            SectorContent::Written(_) => self.report.written_count += 1,
-            SectorContent::Discarded => self.report.discarded_count += 1,
-            SectorContent::Unwritten => self.report.unwritten_count += 1,
-            SectorContent::Lost => self.report.lost_count += 1,
-        }
     }
 }
 

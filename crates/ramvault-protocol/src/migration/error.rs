@@ -78,6 +78,10 @@ pub enum MigrationError<E> {
     ForeignTarget { volume: VolumeId },
     #[error("the source's enclaves cannot name another target; run `ramvault upgrade` on the source first")]
     SourceNotUpgraded,
+    #[error("the target was not created to restore a backup of volume {backup_volume}")]
+    NoRestoreTarget { backup_volume: VolumeId },
+    #[error("the backup cannot be read: {0}")]
+    InvalidBackup(String),
     /// Permanent: every call with the same volumes fails.
     #[error("{step} failed, because volume {volume} has lost {array}: {cause}")]
     LostArray { step: Step, volume: VolumeId, array: ArrayName, cause: Box<E> },

@@ -70,9 +70,10 @@ impl From<&VolumeError> for Failure {
             VolumeError::Unavailable(cause) => cause.into(),
             VolumeError::OutcomeUnknown(cause) => cause.into(),
             VolumeError::Corrupt(cause) => Self::Corrupt(cause.clone()),
-            VolumeError::Conflict { .. } | VolumeError::Fenced { .. } | VolumeError::InvalidArgument(_) => {
-                Self::Rejected
-            }
+            VolumeError::Conflict { .. }
+            | VolumeError::Unverified { .. }
+            | VolumeError::Fenced { .. }
+            | VolumeError::InvalidArgument(_) => Self::Rejected,
         }
     }
 }

@@ -40,8 +40,9 @@ pub trait Attachment {
     /// The operation must not wait while `VolumeState::is_holding_calls`.
     fn submit(&self, operation: Operation) -> impl Future<Output = Result<Outcome, Self::Error>>;
 
+    /// Also returns an unverified sector, with its mark.
     fn read(&self, sector: u64) -> impl Future<Output = Result<SectorValue, Self::Error>> {
-        let result = self.submit(Operation::Read { sector });
+        let result = self.submit(Operation::Inspect { sector });
         async {
             let Outcome::Read(value) = result.await? else { unreachable!("a read has a value") };
             Ok(value)

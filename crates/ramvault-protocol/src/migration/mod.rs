@@ -7,6 +7,7 @@
 //! 2. The attachment that read the copy retires the source. Any later attach makes that fail.
 //! 3. The attachment that verified the copy activates the target, after rule 2 has succeeded.
 
+mod backup;
 mod copy;
 mod error;
 mod failure;
@@ -14,6 +15,7 @@ mod interface;
 mod online;
 mod plan;
 mod replacement;
+mod restore;
 mod unreadable;
 
 use std::collections::BTreeSet;
@@ -21,13 +23,16 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
+use self::backup::LostSectors;
+pub use self::backup::{BackupBatch, BackupItems};
 use self::copy::Comparison;
 pub use self::error::{MigrationError, Side};
 pub use self::failure::Failure;
 pub use self::interface::{Attachment, Environment, Step};
 pub use self::online::OnlineMigration;
 pub use self::replacement::FailedTarget;
-use crate::volume::{ArrayName, AttachCondition, ExportCommand, HomeLocation, VolumeLayout};
+pub use self::restore::Restore;
+use crate::volume::{ArrayName, AttachCondition, ExportCommand, HomeLocation, SectorContent, VolumeLayout};
 use crate::{Lifecycle, SectorIndex, VolumeId};
 
 /// Between two checks of the target during the retirement. It starts low, because a sleep prolongs a cutover.
@@ -73,10 +78,24 @@ pub struct MigrationReport {
     pub unwritten_count: u64,
     /// Sectors that the source had lost or that were given up. The target refuses their reads.
     pub lost_count: u64,
+    /// Sectors from a backup that refuse until they are accepted. No other count includes them.
+    pub unverified_count: u64,
     /// The writes of this call, which skips what an interrupted one has copied.
     pub copied_count: u64,
     /// Whether an earlier call had activated the target.
     pub was_complete: bool,
+}
+
+impl MigrationReport {
+    fn count_sector(&mut self, content: &SectorContent) {
+        *match content {
+            SectorContent::Written(_) => &mut self.written_count,
+            SectorContent::Discarded => &mut self.discarded_count,
+            SectorContent::Unwritten => &mut self.unwritten_count,
+            SectorContent::Lost => &mut self.lost_count,
+            SectorContent::Unverified(_) => &mut self.unverified_count,
+        } += 1;
+    }
 }
 
 type Result<T, E> = std::result::Result<T, MigrationError<<E as Environment>::Error>>;
@@ -93,6 +112,17 @@ impl Migration {
         environment: &E,
         failed_targets: &[FailedTarget<E>],
     ) -> Result<MigrationReport, E> {
+        self.run_with_backup(environment, failed_targets, None).await
+    }
+
+    /// Like `replace_targets`. With a `backup`, it gives up every sector that the source has lost, and imports the
+    /// backup's copy as unverified.
+    pub async fn run_with_backup<E: Environment>(
+        &self,
+        environment: &E,
+        failed_targets: &[FailedTarget<E>],
+        backup: Option<BackupItems<'_>>,
+    ) -> Result<MigrationReport, E> {
         let Some(plan) = self.create_plan(environment, failed_targets).await? else {
             return Ok(MigrationReport { was_complete: true, ..MigrationReport::default() });
         };
@@ -108,9 +138,18 @@ impl Migration {
         let source = self.attach(environment, Side::Source, &self.source, plan.source).await?;
         // It tells the members, which guard the source against `down` in any directory.
         drop(source.export(ExportCommand::Start));
+        let mut lost = LostSectors::default();
         let mut comparison = Comparison::new(self, environment, &source, &target);
         comparison.was_verified = plan.was_verified;
-        let report = comparison.compare_sectors(sectors).await?;
+        comparison.lost_sectors = backup.is_some().then_some(&mut lost);
+        let mut report = comparison.compare_sectors(sectors).await?;
+        if let Some(items) = backup {
+            let imported =
+                self.import_backup(environment, &target, items, lost.sectors, lost.written_sectors).await?;
+            report.lost_count = imported.lost_count;
+            report.unverified_count += imported.unverified_count;
+            report.copied_count += imported.copied_count;
+        }
         if plan.is_partly_active {
             self.change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active).await?;
         } else {

@@ -174,12 +174,16 @@ impl Migration {
         Ok((target, epoch))
     }
 
-    fn check_complete<E: Environment>(&self, target: &mut Survey<E::Error>) -> Result<(), E> {
+    pub(super) fn check_complete<E: Environment>(&self, target: &mut Survey<E::Error>) -> Result<(), E> {
         let step = Step::Probe(Side::Target);
         target.failure.take().map_or(Ok(()), |cause| Err(self.create_error::<E>(&self.target, step, cause)))
     }
 
-    fn check_signer<E>(&self, side: Side, survey: &Survey<E>) -> std::result::Result<(), MigrationError<E>> {
+    pub(super) fn check_signer<E>(
+        &self,
+        side: Side,
+        survey: &Survey<E>,
+    ) -> std::result::Result<(), MigrationError<E>> {
         match self.may_fence_signer || survey.iter_arrays().all(|array| !array.is_owner_connected) {
             true => Ok(()),
             false => Err(MigrationError::SignerConnected { side }),

@@ -10,11 +10,13 @@ pub(super) struct UnreadableSectors<C> {
     cause: Option<C>,
     /// The signer may have written a sector since it was given up, so the silence of its home must not lose it.
     is_online: bool,
+    /// Whether a backup replaces the sectors that are unreadable for good, which then need not be listed.
+    pub has_backup: bool,
 }
 
 impl<C> UnreadableSectors<C> {
     pub fn new(is_online: bool) -> Self {
-        Self { sectors: Vec::new(), cause: None, is_online }
+        Self { sectors: Vec::new(), cause: None, is_online, has_backup: false }
     }
 
     /// Returns the value that the target must have, or adds `sector` and returns `None`.
@@ -34,7 +36,8 @@ impl<C> UnreadableSectors<C> {
             return Ok(Some(value));
         }
         let may_give_up = if self.is_online { failure.is_sector_loss() } else { failure.get_finality() > 0 };
-        if may_give_up && migration.discarded_sectors.contains(&sector) {
+        let is_replaced = self.has_backup && failure.is_sector_loss();
+        if is_replaced || may_give_up && migration.discarded_sectors.contains(&sector) {
             return Ok(Some(LostSector { sector, version: None }.to_value()));
         }
         self.sectors.push(sector);

@@ -8,8 +8,8 @@ use super::scheduler::{Step, Target};
 use super::sectors::EntryKey;
 use super::stalled_homes::SectorAccess;
 use super::{
-    Body, HomeLocation, InvalidArgument, MAX_BATCH_SECTORS, Operation, OperationId, Overload, SectorContent,
-    SectorValue, SectorWrite, UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus,
+    Body, HomeLocation, InvalidArgument, MAX_BATCH_SECTORS, Operation, OperationId, Overload, SectorValue,
+    SectorWrite, UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus,
 };
 use crate::{Cap, Timestamp};
 
@@ -35,13 +35,18 @@ impl<C> VolumeState<C> {
             Operation::Write(mut write) => self.open_writes(slice::from_mut(&mut write), Step::Write),
             Operation::WriteBatch(mut writes) => self.open_writes(&mut writes, Step::Write),
             Operation::Import { sector, value: SectorValue { version, content } } => {
-                let is_lost = content == SectorContent::Lost;
-                let body = if let SectorContent::Written(body) = content { Some(body) } else { None };
+                let body = content.get_body().cloned();
                 self.open_writes(
                     &mut [SectorWrite { sector, body, expected_version: None }],
-                    Step::Import { version, is_lost },
+                    Step::Import { version, content },
                 )
             }
+            Operation::Inspect { sector } => self
+                .open_without_body(sector, Step::Read)
+                .inspect(|&id| self.scheduler[id].allows_unverified = true),
+            Operation::Accept(acceptance) => self.open_acceptance(*acceptance),
+            Operation::OfferCopies { copies, mode } => self.open_offer(copies, mode),
+            Operation::Snapshot(id, command) => return self.run_snapshot_command(id, *command, context),
             Operation::FindDamagedSectors { first_sector } => self.open_listing(first_sector),
             Operation::Export(command) => {
                 let result = self.run_export_command(command);
@@ -77,7 +82,11 @@ impl<C> VolumeState<C> {
         let id = self
             .open_without_body(sector, Step::ReadForUpdate)
             .inspect_err(|error| self.count_error(error))?;
-        // An update's read cannot fail without an event, so `id` stays open.
+        if let Err(error) = self.check_verified(id, self.scheduler[id].targets[0].entry) {
+            self.remove_operation(id);
+            return Err(error);
+        }
+        // An update's read cannot fail otherwise without an event, so `id` stays open.
         self.run_operation(id);
         let operation = &mut self.scheduler[id];
         if matches!(operation.step, Step::AwaitDecision) {
@@ -163,7 +172,11 @@ impl<C> VolumeState<C> {
         Ok(self.open_operation(SmallVec::from_buf([target]), step))
     }
 
-    fn open_writes(&mut self, writes: &mut [SectorWrite], step: Step) -> Result<OperationId, VolumeError> {
+    pub(super) fn open_writes(
+        &mut self,
+        writes: &mut [SectorWrite],
+        step: Step,
+    ) -> Result<OperationId, VolumeError> {
         let locations = self.check_batch(writes.iter().map(|write| write.sector))?;
         writes.iter().filter_map(|write| write.body.as_ref()).try_for_each(|body| self.check_body(body))?;
         self.check_admission(&locations)?;
@@ -188,7 +201,8 @@ impl<C> VolumeState<C> {
         self.expiry_deadline.get_or_insert(deadline);
         let write_count =
             if matches!(step, Step::Read | Step::CheckErasedVersion(_)) { 0 } else { targets.len() };
-        let needs_locks = matches!(step, Step::Write | Step::ReadForUpdate | Step::LoadForUpdateMany);
+        let needs_locks =
+            matches!(step, Step::Write | Step::Accept | Step::ReadForUpdate | Step::LoadForUpdateMany);
         let id = self.scheduler.insert(self.now, deadline, targets, step);
         // Before any other wait, or a later call that has less to wait for would take effect first.
         if needs_locks {

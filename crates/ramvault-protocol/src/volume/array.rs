@@ -107,6 +107,12 @@ impl ArrayState {
         self.open_writes.iter().map(|write| write.entry)
     }
 
+    /// Returns the entry and the token of each uncommitted direct write, in order.
+    pub fn iter_direct_writes(&self) -> impl Iterator<Item = (EntryKey, u64)> {
+        let writes = self.open_writes.iter().filter(|write| matches!(write.kind, WriteKind::Direct));
+        writes.map(|write| (write.entry, write.token))
+    }
+
     /// Keeps the commits of the open write-backs from releasing their lines, and returns their entries and versions.
     pub fn cancel_open_write_backs(&mut self) -> Vec<(EntryKey, VolumeVersion)> {
         Vec::from_iter(self.open_writes.iter_mut().filter_map(|write| {

@@ -182,7 +182,7 @@ impl<C> VolumeState<C> {
         };
         let invalid_header =
             Corruption::InvalidHeader { array: self.layout.get_array_name(cache), index: line.0 };
-        let (Header { sector, version, content }, location) = decode_header(header, self.next_version)
+        let (Header { sector, version, content, .. }, location) = decode_header(header, self.next_version)
             .and_then(|header| {
                 self.layout.locate_sector(header.sector.into()).map(|location| (header, location))
             })
@@ -320,6 +320,7 @@ impl<C> VolumeState<C> {
     /// Fails every open and future operation, and wipes every sector in memory.
     pub(super) fn fail_volume(&mut self, error: VolumeError) {
         self.fail_open_operations(&error);
+        self.fail_snapshots(&error);
         self.complete_lifecycle_call(Err(convert_error_after_send(&error)));
         self.status = VolumeStatus::Failed(self.convert_attach_error(error));
         self.arrays.fill_with(ArrayState::default);

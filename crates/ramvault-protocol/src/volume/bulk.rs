@@ -16,6 +16,7 @@ const MAX_ARRAY_BATCH_COUNT: usize = 8;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum BulkPurpose {
     Preload,
+    Snapshot(super::SnapshotId),
 }
 
 struct OpenBatch {
@@ -99,6 +100,7 @@ impl<C> VolumeState<C> {
             window.add_sample(self.now - start_time, length);
         }
         match purpose {
+            BulkPurpose::Snapshot(id) => self.handle_scan_bodies(id, array, results),
             BulkPurpose::Preload => self.handle_preload_results(array, results),
         }
     }

@@ -43,6 +43,8 @@ pub struct VolumeConfig {
     /// Loads every sector in the background and keeps it, so that every update takes one round trip. It needs memory
     /// for the whole volume, so the library decides it (journal/preload.md).
     pub keep_volume_in_memory: bool,
+    /// A snapshot fails when it keeps more old values than this.
+    pub max_snapshot_sectors: usize,
     /// The sectors of an eviction batch while the homes keep up, at most 64.
     pub write_back_batch_sectors: usize,
     pub write_routing: WriteRouting,
@@ -65,6 +67,7 @@ impl Default for VolumeConfig {
             // Three quarters are protected from scans, which covers a hot set of 30,000 sectors.
             read_cache_sectors: 49_152,
             keep_volume_in_memory: false,
+            max_snapshot_sectors: 65_536,
             write_back_batch_sectors: 16,
             write_routing: WriteRouting::Automatic,
             // Enough to fill an entry for each of many homes, so that direct writes share their wakeups.

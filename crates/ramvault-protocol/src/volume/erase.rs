@@ -31,6 +31,7 @@ impl<C> VolumeState<C> {
             let cause = InvalidArgument::VersionNotWritten { sector, requested, actual };
             return self.complete_after_proof(id, key, Err(cause.into()));
         }
+        self.snapshots.erase_values(self.sectors[key].sector, requested);
         self.wait_for_commit(self.sectors[key].last_write, id);
         self.scheduler[id].step = Step::WaitStable;
     }

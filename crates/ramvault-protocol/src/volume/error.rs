@@ -27,6 +27,10 @@ pub enum VolumeError {
     Corrupt(Corruption),
     #[error("invalid argument: {0}")]
     InvalidArgument(InvalidArgument),
+    #[error(
+        "unverified: sector {sector} comes from a backup, may be outdated, and refuses until it is accepted"
+    )]
+    Unverified { sector: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -99,8 +103,12 @@ pub enum Overload {
     CacheLines { timeout: Duration },
     #[error("a retirement or a migration is already in progress")]
     LifecycleChange,
-    #[error("listings of lost sectors have {limit} header reads open")]
+    #[error("listings of lost sectors, or offers of copies, have {limit} header reads open")]
     HeaderReads { limit: usize },
+    #[error("{limit} snapshots are open")]
+    Snapshots { limit: usize },
+    #[error("the snapshot has ended, because writes outpaced its scan by max_snapshot_sectors ({limit})")]
+    SnapshotMemory { limit: usize },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -161,12 +169,20 @@ pub enum InvalidArgument {
     /// Only as the cause of a migration's error.
     #[error("{array} was recovered during the migration, and may have lost verified sectors")]
     RecoveredDuringMigration { array: ArrayName },
+    #[error("since is {since}, expected at most the snapshot's version {version}")]
+    FutureVersion { since: VolumeVersion, version: VolumeVersion },
+    #[error("the snapshot is not open, or has an open call")]
+    ClosedSnapshot,
+    #[error("a copy with data has version 0.0, which only an unwritten sector has")]
+    UnversionedCopy,
 }
 
 fn get_advice(lifecycle: Lifecycle) -> &'static str {
     match lifecycle {
         Lifecycle::Active => ", which this migration did not expect",
-        Lifecycle::Importing { .. } => "; it serves once `ramvault migrate` has finished",
+        Lifecycle::Importing { .. } => {
+            "; it serves once `ramvault migrate` has finished, or `ramvault restore`"
+        }
         Lifecycle::Retired { successor: Some(_) } => "; attach with that volume's credential",
         Lifecycle::Retired { successor: None } => ", and never serves again",
     }

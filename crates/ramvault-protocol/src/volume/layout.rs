@@ -52,6 +52,7 @@ pub struct VolumeLayout {
     line_count: u32,
     body_bytes: usize,
     hasher: SipHasher13,
+    may_have_unverified_sectors: bool,
 }
 
 impl VolumeLayout {
@@ -69,7 +70,17 @@ impl VolumeLayout {
             return Err(LayoutError::NoLines);
         }
         let hasher = SipHasher13::new_with_key(&placement_key);
-        Ok(Self { capacity, home_count, line_count, body_bytes, hasher })
+        Ok(Self { capacity, home_count, line_count, body_bytes, hasher, may_have_unverified_sectors: false })
+    }
+
+    /// `is_import_target` must be set for a volume that was created as importing.
+    pub fn with_imports(self, is_import_target: bool) -> Self {
+        Self { may_have_unverified_sectors: is_import_target, ..self }
+    }
+
+    /// Only then does an unconditional write need the sector's old value.
+    pub fn may_have_unverified_sectors(&self) -> bool {
+        self.may_have_unverified_sectors
     }
 
     pub fn capacity(&self) -> u64 {

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::read_token::{ReadResult, ReadToken};
 use super::scheduler::Step;
-use super::{OperationId, Outcome, Overload, SectorContent, VolumeError, VolumeState};
+use super::{OperationId, Outcome, Overload, VolumeError, VolumeState};
 use crate::StoredValue;
 
 /// The sectors that one `Operation::FindDamagedSectors` covers: one full request to each of 64 homes.
@@ -51,10 +51,9 @@ impl<C> VolumeState<C> {
     pub(super) fn handle_listing_result(&mut self, key: u32, result: ReadResult) {
         let (id, sector) = self.listing_reads.remove(key);
         let is_intact = match result {
-            Ok(StoredValue::Header(report)) => {
-                let content = self.decode_report(report).and_then(|header| header.content);
-                content.map_or(report.has_enough_shards, |content| content != SectorContent::Lost)
-            }
+            Ok(StoredValue::Header(report)) => self
+                .decode_report(report)
+                .map_or(report.has_enough_shards, |header| header.is_readable(report)),
             result => result == Ok(StoredValue::Unwritten),
         };
         if !is_intact

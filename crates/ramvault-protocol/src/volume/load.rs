@@ -98,22 +98,24 @@ impl<C> VolumeState<C> {
         }
         assert!(self.sectors[key].is_loading, "entry {key} has no open load");
         self.arrays[array].open_load_count -= 1;
+        let mut failure = None;
         // A write that was assigned during the load is newer than the answer.
         if self.sectors[key].value.is_none() {
             match self.advance_load(stage, key, result) {
                 Ok(()) if self.sectors[key].value.is_none() => return,
                 Ok(()) => {}
-                Err(error) => self.fail_load_waiters(key, &error),
+                Err(error) => self.fail_load_waiters(key, failure.insert(error)),
             }
         }
         self.sectors[key].is_loading = false;
         self.open_load_count -= usize::from(mem::take(&mut self.sectors[key].is_loading_for_operation));
-        if self.lost_versions.remove(&key).is_some() && is_unavailable {
+        if self.lost_headers.remove(&key).is_some() && is_unavailable {
             self.arrays[array].unproven_lines.insert(self.sectors[key].sector);
         }
         let should_retry = is_unavailable && stage != LoadStage::HomeCopy;
         self.finish_line_preload(key, should_retry);
         self.handle_scan_load(key, should_retry);
+        self.handle_snapshot_load(key, failure.as_ref());
         self.handle_line_load(key);
         self.sectors.unpin(key);
     }
@@ -143,7 +145,7 @@ impl<C> VolumeState<C> {
             (LoadStage::HomeCopy, result) => {
                 let copy =
                     if let Ok(StoredValue::Written(plaintext)) = result { decode(plaintext) } else { None };
-                self.set_loaded_value(key, self.prove_copy(key, self.lost_versions[&key], copy)?);
+                self.set_loaded_value(key, self.prove_copy(key, &self.lost_headers[&key], copy)?);
                 self.rewrite_sector(array, key);
                 return Ok(());
             }
@@ -156,7 +158,7 @@ impl<C> VolumeState<C> {
             }
             (_, Ok(StoredValue::Header(report))) => {
                 match self.decode_report(report).filter(|header| header.sector == sector) {
-                    Some(Header { version, content: None, .. }) => return self.request_copy(key, version),
+                    Some(header @ Header { content: None, .. }) => return self.request_copy(key, header),
                     Some(Header { version, content: Some(content), .. }) => {
                         Some(SectorValue { version, content })
                     }
@@ -183,7 +185,7 @@ impl<C> VolumeState<C> {
             self.corrupt_sectors.insert(SectorIndex(self.sectors[key].sector));
         }
         for id in mem::take(&mut self.sectors[key].load_waiters) {
-            if self.scheduler.is_open(id) {
+            if self.scheduler.is_open(id) && !self.skip_old_value(id, key, error) {
                 self.fail_operation(id, error.clone());
             }
         }

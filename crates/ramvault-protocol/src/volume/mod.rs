@@ -16,6 +16,7 @@ mod attach;
 mod barrier;
 mod bulk;
 mod bulk_window;
+mod change_log;
 mod config;
 mod deadline;
 mod delay_estimate;
@@ -30,9 +31,12 @@ mod lifecycle;
 mod lines;
 mod listing;
 mod load;
+mod location_set;
 mod lock;
 mod lock_scan;
 mod majority_seal;
+mod offer;
+mod old_value;
 mod operation;
 mod pool;
 mod prefetch;
@@ -47,11 +51,14 @@ mod retirement;
 mod routing;
 mod scheduler;
 mod sectors;
+mod snapshot;
+mod snapshot_scan;
 mod stalled_homes;
 mod standby;
 mod state;
 mod survey;
 mod timeout;
+mod unverified;
 mod update_many;
 mod version_proof;
 mod write;
@@ -64,16 +71,20 @@ pub use error::{
     Corruption, InvalidArgument, LostSector, Overload, UnavailableCause, UnknownCause, VolumeError,
 };
 pub use export::{ExportCommand, ExportPhase, ExportStatus};
+pub use header::MAX_EPOCH;
 pub use layout::{
     ArrayName, HomeLocation, LayoutError, MAX_HOME_COUNT, VolumeLayout, compute_default_line_count,
     compute_home_sector_count,
 };
 pub use lifecycle::AttachCondition;
 pub use listing::LISTING_PAGE_SECTORS;
+pub use offer::{CopyOutcome, MAX_OFFERED_COPIES, OfferMode};
 pub use operation::{
     Body, Completion, MAX_BATCH_SECTORS, Operation, OperationId, Outcome, SectorContent, SectorValue,
     SectorWrite, UpdateDecision, UpdateStart, VolumeVersion,
 };
 pub use probe::ProbeReport;
+pub use snapshot::{MAX_SCAN_BATCH_ITEMS, MAX_SNAPSHOTS, ScanItem, ScanValue, SnapshotCommand, SnapshotId};
 pub use state::{VolumeCounters, VolumeState, VolumeStatus};
 pub use survey::ArraySurvey;
+pub use unverified::Acceptance;

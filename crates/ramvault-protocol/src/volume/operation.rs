@@ -6,7 +6,10 @@ use std::sync::Arc;
 use crate::BodyBytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ExportCommand, ExportStatus, VolumeError};
+use super::{
+    Acceptance, CopyOutcome, ExportCommand, ExportStatus, OfferMode, ScanItem, SnapshotCommand, SnapshotId,
+    VolumeError,
+};
 use crate::{Epoch, Lifecycle};
 
 /// The most sectors in one batch: one array entry, which commits as a whole.
@@ -46,6 +49,17 @@ pub enum SectorContent {
     Written(Body),
     /// Only for `Operation::Import`. Reading it fails with `Corruption::LostSector`.
     Lost,
+    /// A backup's copy that may be outdated. Without a body it is unwritten or discarded, as its version tells.
+    Unverified(Option<Body>),
+}
+
+impl SectorContent {
+    pub fn get_body(&self) -> Option<&Body> {
+        match self {
+            Self::Written(body) | Self::Unverified(Some(body)) => Some(body),
+            _ => None,
+        }
+    }
 }
 
 /// A sector's content and the version that `write_if` must expect to replace it.
@@ -57,6 +71,11 @@ pub struct SectorValue {
 
 impl SectorValue {
     pub const UNWRITTEN: Self = Self { version: VolumeVersion::UNWRITTEN, content: SectorContent::Unwritten };
+
+    /// The content must not be `Lost`.
+    pub fn into_unverified(self) -> Self {
+        Self { version: self.version, content: SectorContent::Unverified(self.content.get_body().cloned()) }
+    }
 }
 
 /// A write, conditional write or discard of one sector.
@@ -74,6 +93,10 @@ pub struct SectorWrite {
 pub enum Operation {
     /// Completes with `Outcome::Read`.
     Read { sector: u64 },
+    /// Like `Read`, but does not refuse an unverified sector.
+    Inspect { sector: u64 },
+    /// Replaces an unverified sector. Completes with `Outcome::Written`, or with `Outcome::Read` if it writes nothing.
+    Accept(Box<Acceptance>),
     /// Completes with `Outcome::Written`.
     Write(SectorWrite),
     /// 1 to `MAX_BATCH_SECTORS` distinct sectors, all or none. Completes with `Outcome::Written`.
@@ -89,6 +112,10 @@ pub enum Operation {
     Import { sector: u64, value: SectorValue },
     /// A step of an online migration from this volume.
     Export(ExportCommand),
+    /// It counts toward no limit on operations, and takes no deadline.
+    Snapshot(SnapshotId, Box<SnapshotCommand>),
+    /// Authenticated copies from a backup, each with its sector. Completes with `Outcome::Offered`.
+    OfferCopies { copies: Vec<(u64, SectorValue)>, mode: OfferMode },
 }
 
 /// Names an open operation. It is never valid for a later one.
@@ -130,6 +157,12 @@ pub enum Outcome {
     DamagedSectors(Vec<u64>),
     LifecycleChanged,
     Export(Box<ExportStatus>),
+    /// The snapshot has every write below this version, and no other.
+    Snapshot(VolumeVersion),
+    /// `None` ends the scan. An empty batch does not.
+    ScanBatch(Option<Vec<ScanItem>>),
+    /// In the order of the copies.
+    Offered(Vec<CopyOutcome>),
     /// See `UpdateStart::value`. The sector stays locked until `finish_update`, `cancel_update` or the timeout.
     UpdateReady(SectorValue),
     /// The same for `begin_update_many`, in the order of its sectors.

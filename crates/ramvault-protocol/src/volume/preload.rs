@@ -93,7 +93,7 @@ impl<C> VolumeState<C> {
 
     /// Whether no value is left of a volume that has failed, or that was freed. `handle_timeout` wipes them in steps.
     pub fn is_wiped(&self) -> bool {
-        self.sectors.is_wiped()
+        self.sectors.is_wiped() && self.snapshots.is_wiped()
     }
 
     /// Runs after each event.

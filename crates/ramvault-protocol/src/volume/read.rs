@@ -8,10 +8,11 @@ use super::{OperationId, Outcome, SectorContent, VolumeError, VolumeState, Volum
 use crate::{ArrayCommand, Cap, Timestamp};
 
 impl<C> VolumeState<C> {
-    pub(super) fn run_read(&mut self, id: OperationId) {
+    pub(super) fn run_read(&mut self, id: OperationId) -> Result<(), VolumeError> {
         // Before the load, so that both round trips overlap.
         self.request_confirmation(id);
         let key = self.scheduler[id].targets[0].entry;
+        self.check_verified(id, key)?;
         if let Some(value) = self.get_or_load_value(key, id).cloned() {
             let result = match value.content {
                 // It is in memory only while its import is open.
@@ -20,19 +21,22 @@ impl<C> VolumeState<C> {
             };
             self.complete_after_proof(id, key, result);
         }
+        Ok(())
     }
 
     /// The function's input needs no proof yet: the write's commit, or `run_read`, gives it later.
-    pub(super) fn run_read_for_update(&mut self, id: OperationId) {
+    pub(super) fn run_read_for_update(&mut self, id: OperationId) -> Result<(), VolumeError> {
         let key = self.scheduler[id].targets[0].entry;
         if self.get_or_load_value(key, id).is_none() {
-            return;
+            return Ok(());
         }
+        self.check_verified(id, key)?;
         self.scheduler[id].step = Step::AwaitDecision;
         if let Some(context) = self.scheduler[id].context.take() {
             let value = self.sectors[key].value.clone().expect("the sector was just found in memory");
             self.push_completion(context, Ok(Outcome::UpdateReady(value)));
         }
+        Ok(())
     }
 
     /// Completes with `result`, which reveals the newest value of `key`, once that value is

@@ -20,6 +20,10 @@ pub(super) enum ReadToken {
     Scan(SectorIndex),
     /// A key of `VolumeState::listing_reads`.
     Listing(u32),
+    /// A key of `VolumeState::snapshot_header_reads`.
+    SnapshotHeader(u32),
+    /// A key of `VolumeState::offer_reads`.
+    Offer(u32),
 }
 
 impl ReadToken {
@@ -28,6 +32,8 @@ impl ReadToken {
             Self::Load(stage, key) => (stage as u64, key),
             Self::Scan(index) => (3, index.0),
             Self::Listing(key) => (4, key),
+            Self::SnapshotHeader(key) => (5, key),
+            Self::Offer(key) => (6, key),
         };
         let token = kind << 32 | u64::from(key);
         match self {
@@ -46,7 +52,9 @@ impl<C> VolumeState<C> {
             1 => self.handle_load_result(array, LoadStage::Header, key, result),
             2 => self.handle_load_result(array, LoadStage::HomeCopy, key, result),
             3 => self.handle_scan_result(array, SectorIndex(key), result),
-            _ => self.handle_listing_result(key, result),
+            4 => self.handle_listing_result(key, result),
+            5 => self.handle_scan_header(key, result),
+            _ => self.handle_offer_result(key, result),
         }
     }
 }

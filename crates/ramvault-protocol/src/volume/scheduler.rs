@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::pool::Pool;
 use super::sectors::EntryKey;
-use super::{Body, OperationId, Outcome, VolumeError, VolumeVersion};
+use super::{Body, OfferMode, OperationId, Outcome, SectorContent, VolumeError, VolumeVersion};
 use crate::Timestamp;
 
 pub(super) enum Step {
@@ -17,8 +17,10 @@ pub(super) enum Step {
     /// Takes no lock, because an importer has one open operation per sector.
     Import {
         version: VolumeVersion,
-        is_lost: bool,
+        content: SectorContent,
     },
+    Accept,
+    ReadOfferedHeaders(OfferMode),
     FindDamagedSectors(u64),
     ReadForUpdate,
     LoadForUpdateMany,
@@ -52,6 +54,9 @@ pub(super) struct OpenOperation<C> {
     pub targets: SmallVec<[Target; 1]>,
     /// Sectors that an update has read and does not write. They are locked and pinned until `release_locks`.
     pub kept_entries: Vec<EntryKey>,
+    /// The targets whose old value a write has stopped waiting for.
+    pub unreadable_entries: Vec<EntryKey>,
+    pub allows_unverified: bool,
     /// The distinct homes of its sectors at admission.
     pub homes: SmallVec<[usize; 2]>,
     pub step: Step,
@@ -116,6 +121,8 @@ impl<C> Scheduler<C> {
             timeout: None,
             targets,
             kept_entries: Vec::new(),
+            unreadable_entries: Vec::new(),
+            allows_unverified: false,
             homes: SmallVec::new(),
             step,
             confirmation_token: 0,

@@ -196,6 +196,14 @@ impl SectorTable {
         }
     }
 
+    /// Like `find_value`, but reads no index entry for a resident value.
+    pub fn find_value_at(&self, sector: u32, location: HomeLocation) -> Option<&SectorValue> {
+        match &self.retention {
+            Retention::All(values) if let Some(value) = values.get_value(location) => Some(value),
+            _ => self[self.find_key(sector)?].value.as_ref(),
+        }
+    }
+
     pub fn prefetch_index(&self, sector: u32) {
         self.index.prefetch_slot(sector);
     }
@@ -272,7 +280,10 @@ impl SectorTable {
 
     /// Drops `value`, but leaves the release of its body, a cache miss and perhaps a wipe, to `take_released_bodies`.
     pub fn release_value(&mut self, value: Option<SectorValue>) {
-        if let Some(SectorValue { content: SectorContent::Written(body), .. }) = value
+        if let Some(SectorValue {
+            content: SectorContent::Written(body) | SectorContent::Unverified(Some(body)),
+            ..
+        }) = value
             && !Cap::ReleasedBodies.mark_if(self.released_bodies.len() >= self.max_released_count)
         {
             self.released_bodies.push(body);

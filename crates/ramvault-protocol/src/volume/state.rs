@@ -11,19 +11,22 @@ use super::attach::{AttachProgress, Purpose};
 use super::bulk::BulkReads;
 use super::delay_estimate::DelayMeter;
 use super::export::Export;
+use super::header::Header;
 use super::header_scan::HeaderScans;
 use super::lifecycle::LifecycleChange;
 use super::lines::LinePool;
 use super::majority_seal::LineCopies;
+use super::offer::OfferRead;
 use super::pool::Pool;
 use super::prefetch::PREFETCH_DISTANCE;
 use super::preload::Preload;
 use super::scheduler::{OpenOperation, Scheduler, Step, is_later_generation};
 use super::sectors::{EntryKey, SectorTable};
+use super::snapshot::Snapshots;
 use super::write_back::Eviction;
 use super::{
-    ArraySurvey, Body, Completion, OperationId, Outcome, ProbeReport, UnavailableCause, VolumeConfig,
-    VolumeError, VolumeLayout, VolumeVersion,
+    ArraySurvey, Body, Completion, HomeLocation, OperationId, Outcome, ProbeReport, SnapshotId,
+    UnavailableCause, VolumeConfig, VolumeError, VolumeLayout, VolumeVersion,
 };
 use crate::sector_set::SectorSet;
 use crate::{ArrayCommand, ArrayEvent, Epoch, ReadError, Timestamp};
@@ -89,8 +92,11 @@ pub struct VolumeState<C> {
     pub(super) bulk_reads: BulkReads,
     pub(super) scans: HeaderScans,
     pub(super) line_copies: LineCopies,
-    /// For each load that waits for a copy of a lost body, the version in that body's header.
-    pub(super) lost_versions: BTreeMap<EntryKey, VolumeVersion>,
+    /// For each load that waits for a copy of a lost body, that body's header.
+    pub(super) lost_headers: BTreeMap<EntryKey, Header>,
+    pub(super) snapshots: Snapshots<C>,
+    pub(super) snapshot_header_reads: Pool<(SnapshotId, HomeLocation)>,
+    pub(super) offer_reads: Pool<OfferRead>,
     /// The operation and the sector of each open header read of a listing.
     pub(super) listing_reads: Pool<(OperationId, u64)>,
     pub(super) scheduler: Scheduler<C>,
@@ -143,7 +149,10 @@ impl<C> VolumeState<C> {
             bulk_reads: BulkReads::new(config.limits.preload_sectors),
             scans: HeaderScans::default(),
             line_copies: LineCopies::default(),
-            lost_versions: BTreeMap::new(),
+            lost_headers: BTreeMap::new(),
+            snapshots: Snapshots::default(),
+            snapshot_header_reads: Pool::with_capacity(0),
+            offer_reads: Pool::with_capacity(0),
             listing_reads: Pool::with_capacity(0),
             scheduler: Scheduler::new(),
             delay_meter: DelayMeter::default(),
@@ -313,6 +322,7 @@ impl<C> VolumeState<C> {
         }
         self.continue_line_copies();
         self.continue_scans();
+        self.continue_snapshots();
         self.continue_preload();
     }
 
@@ -328,12 +338,14 @@ impl<C> VolumeState<C> {
 
     fn run_step(&mut self, id: OperationId) -> Result<(), VolumeError> {
         match self.scheduler[id].step {
-            Step::Read => self.run_read(id),
+            Step::Read => self.run_read(id)?,
             Step::Write => self.run_write(id)?,
             Step::FindDamagedSectors(first_sector) => self.run_listing(id, first_sector)?,
             Step::Import { version, .. } => self.run_import(id, version)?,
-            Step::ReadForUpdate => self.run_read_for_update(id),
-            Step::LoadForUpdateMany => self.run_update_many(id),
+            Step::Accept => self.run_acceptance(id),
+            Step::ReadOfferedHeaders(mode) => self.read_offered_headers(id, mode)?,
+            Step::ReadForUpdate => self.run_read_for_update(id)?,
+            Step::LoadForUpdateMany => self.run_update_many(id)?,
             Step::AwaitDecision => self.scheduler.block(id),
             Step::WriteBackTombstones(version) => self.write_back_tombstones(id, version),
             Step::CheckErasedVersion(version) => self.check_erased_version(id, version),

@@ -30,6 +30,7 @@ impl<C> VolumeState<C> {
             self.delayed_operations.first().map(|_| self.now),
             self.recovery_deadline,
             call_deadline,
+            self.snapshots.get_deadline(self.now),
             (!self.sectors.is_wiped()).then_some(self.now),
         ])
     }
@@ -45,6 +46,7 @@ impl<C> VolumeState<C> {
         self.expire_recovery_waiters();
         self.expire_lifecycle_change();
         self.expire_pause();
+        self.handle_snapshot_timeout();
         self.expire_deadlines();
         if is_due(self.expiry_deadline, self.now) {
             self.expire_operations();

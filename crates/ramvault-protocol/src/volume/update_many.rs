@@ -49,15 +49,17 @@ impl<C> VolumeState<C> {
         }
     }
 
-    pub(super) fn run_update_many(&mut self, id: OperationId) {
+    pub(super) fn run_update_many(&mut self, id: OperationId) -> Result<(), VolumeError> {
         if self.expire_operation_if_due(id) {
-            return;
+            return Ok(());
         }
         for index in 0..self.scheduler[id].targets.len() {
-            self.get_or_load_value(self.scheduler[id].targets[index].entry, id);
+            let key = self.scheduler[id].targets[index].entry;
+            self.check_verified(id, key)?;
+            self.get_or_load_value(key, id);
         }
         if self.scheduler.is_blocked(id) {
-            return;
+            return Ok(());
         }
         let operation = &mut self.scheduler[id];
         let values = operation.targets.iter().map(|target| self.sectors[target.entry].value.clone());
@@ -65,6 +67,7 @@ impl<C> VolumeState<C> {
         let context = operation.context.take().expect("only AwaitDecision lacks a context");
         operation.step = Step::AwaitDecision;
         self.push_completion(context, Ok(Outcome::UpdateManyReady(values)));
+        Ok(())
     }
 
     /// Writes the sectors that are not kept as one batch, and unlocks all without waiting for the commit.

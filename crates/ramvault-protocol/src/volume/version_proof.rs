@@ -4,22 +4,22 @@
 //! (invariant 3), and `rewrite_sector` is the only way to store one again.
 
 use super::array::{ArrayWrites, WriteKind};
-use super::header::encode_value;
+use super::header::{Header, encode_value};
 use super::read_token::LoadStage;
 use super::sectors::EntryKey;
 use super::{SectorContent, SectorValue, VolumeError, VolumeState, VolumeVersion};
 
 impl<C> VolumeState<C> {
-    /// Continues the load of a sector whose body is lost, and whose header has `version`. `Ok` means that a read of a
+    /// Continues the load of a sector whose body is lost, and which has `header`. `Ok` means that a read of a
     /// copy is open: a predecessor may have sent a line's value to the home.
-    pub(super) fn request_copy(&mut self, key: EntryKey, version: VolumeVersion) -> Result<(), VolumeError> {
+    pub(super) fn request_copy(&mut self, key: EntryKey, header: Header) -> Result<(), VolumeError> {
         let (sector, home) = (self.sectors[key].sector, self.sectors[key].location.home);
         if self.sectors[key].line.is_none() {
-            return Err(self.describe_lost_sector(key, version));
+            return Err(self.describe_lost_sector(key, header.get_lost_version()));
         }
         let availability = self.check_availability(home);
         if availability.is_ok() && self.arrays[home].is_attached {
-            self.lost_versions.insert(key, version);
+            self.lost_headers.insert(key, header);
             self.send_load(LoadStage::HomeCopy, key);
             return Ok(());
         }
@@ -38,22 +38,28 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// Returns `copy`, which must be authenticated for this volume and sector, if it is the write of `lost_version`.
+    /// Returns `copy`, which must be authenticated for this volume and sector, if it is the write of `header`.
     ///
-    /// One load must have pinned the entry since before it read `lost_version`. A write, a write-back and a release each
+    /// The caller must have pinned the entry since before it read `header`. A write, a write-back and a release each
     /// need `value`, which stays set while the entry is pinned. So without it, none was open or sent in that time.
     pub(super) fn prove_copy(
         &self,
         key: EntryKey,
-        lost_version: VolumeVersion,
+        header: &Header,
         copy: Option<SectorValue>,
     ) -> Result<SectorValue, VolumeError> {
-        assert!(
-            self.sectors[key].is_loading && self.sectors[key].value.is_none(),
-            "a proof needs an open load"
-        );
-        copy.filter(|copy| copy.version == lost_version && copy.content != SectorContent::Lost)
-            .ok_or_else(|| self.describe_lost_sector(key, lost_version))
+        assert!(self.sectors[key].value.is_none(), "a proof needs an entry without a value");
+        let lost_version = header.version;
+        // A lost sector of version 0.0 is one whose version is unknown.
+        let copy =
+            copy.filter(|copy| copy.version == lost_version && lost_version != VolumeVersion::UNWRITTEN);
+        // Only a migration's record of a lost sector does not say whether the write had a body.
+        let may_be_tombstone = header.content.is_some();
+        copy.filter(|copy| {
+            copy.content.get_body().is_some() || may_be_tombstone && copy.content == SectorContent::Discarded
+        })
+        .map(|copy| if header.is_unverified { copy.into_unverified() } else { copy })
+        .ok_or_else(|| self.describe_lost_sector(key, header.get_lost_version()))
     }
 
     /// Sends the sector's value to `array`, its home or the cache array, again and under the same version.

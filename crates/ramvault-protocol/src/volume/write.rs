@@ -1,7 +1,7 @@
 //! Writes, batches and discards: check the expected versions, assign a version and send.
 
 use super::array::{ArrayWrites, WriteKind};
-use super::header::{encode_value, get_tombstone_content};
+use super::header::encode_value;
 use super::scheduler::Step;
 use super::sectors::EntryKey;
 use super::{OperationId, Outcome, SectorContent, SectorValue, VolumeError, VolumeState, VolumeVersion};
@@ -13,6 +13,7 @@ impl<C> VolumeState<C> {
         if self.expire_operation_if_due(id) {
             return Ok(());
         }
+        self.check_old_values(id)?;
         if let Some((key, conflict)) = self.find_conflict(id) {
             self.complete_after_proof(id, key, Err(conflict));
         } else if !self.scheduler.is_blocked(id)
@@ -68,17 +69,18 @@ impl<C> VolumeState<C> {
 
         let sector_count = self.scheduler[id].targets.len();
         let mut writes = ArrayWrites::with_capacity(sector_count);
-        let is_lost = matches!(self.scheduler[id].step, Step::Import { is_lost: true, .. });
+        let mut imported_content = match &self.scheduler[id].step {
+            Step::Import { content, .. } => Some(content.clone()),
+            _ => None,
+        };
         let mut has_discard = false;
         for index in 0..sector_count {
             let target = &mut self.scheduler[id].targets[index];
             let key = target.entry;
             let is_discard = target.is_discard;
             has_discard |= is_discard;
-            let content = target
-                .body
-                .take()
-                .map_or_else(|| get_tombstone_content(version, is_lost), SectorContent::Written);
+            let content = target.body.take().map_or(SectorContent::Discarded, SectorContent::Written);
+            let content = imported_content.take().unwrap_or(content);
             let value = SectorValue { version, content };
             let plaintext = encode_value(self.sectors[key].sector, &value, &self.zero_body);
             if is_cached {
@@ -104,6 +106,7 @@ impl<C> VolumeState<C> {
             if let Some(export) = &mut self.export {
                 export.record_write(self.sectors[key].sector);
             }
+            self.keep_old_value(key);
             self.sectors[key].last_write = position;
             self.set_value(key, value);
         }

@@ -18,6 +18,8 @@ pub enum Request {
     Write(Vec<SectorWrite>),
     WaitErased(u64, VolumeVersion),
     Listing,
+    /// A snapshot's command or an offer of copies, which its test checks.
+    Backup,
 }
 
 pub struct OperationRecord {
@@ -98,6 +100,8 @@ impl Checker {
     /// Call when the operation completes. `epoch` is its signer's.
     pub fn check_result(&self, arrays: &[ModelArray], record: &OperationRecord, epoch: Epoch) {
         match (&record.request, record.result.as_ref().unwrap()) {
+            (Request::Backup, Ok(Outcome::Snapshot(_))) => {}
+            (Request::Backup, _) => return,
             (&Request::Read(sector), Ok(Outcome::Read(value))) => {
                 assert_eq!(self.find_current_value(record, sector, value.version), value);
             }

@@ -334,6 +334,10 @@ fn classify_result(result: Option<&OperationResult>) -> &'static str {
         )) => "read",
         Some(Ok(Outcome::Written(_))) => "written",
         Some(Ok(Outcome::DamagedSectors(_))) => "listed",
+        Some(
+            Ok(Outcome::Snapshot(_) | Outcome::ScanBatch(_) | Outcome::Offered(_))
+            | Err(VolumeError::Overloaded(Overload::Snapshots { .. } | Overload::SnapshotMemory { .. })),
+        ) => "backup",
         Some(Ok(Outcome::Erased)) => "erased",
         Some(Err(VolumeError::Conflict { .. })) => "conflict",
         Some(Err(VolumeError::Corrupt(_))) => "corrupt",
@@ -357,6 +361,7 @@ fn classify_result(result: Option<&OperationResult>) -> &'static str {
         )) => "unavailable",
         Some(
             Ok(Outcome::LifecycleChanged | Outcome::Export(_))
+            | Err(VolumeError::Unverified { .. })
             | Err(VolumeError::Overloaded(Overload::LifecycleChange))
             | Err(VolumeError::OutcomeUnknown(UnknownCause::InactiveVolume { .. })),
         ) => panic!("the model has no lifecycle, and gave {result:?}"),

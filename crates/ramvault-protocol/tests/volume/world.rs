@@ -108,6 +108,8 @@ impl World {
             Operation::ChangeLifecycle(_) | Operation::Import { .. } | Operation::Export(_) => {
                 panic!("the model does not migrate")
             }
+            Operation::Inspect { .. } | Operation::Accept(_) => panic!("the model has no unverified sector"),
+            Operation::Snapshot(..) | Operation::OfferCopies { .. } => Request::Backup,
             Operation::FindDamagedSectors { .. } => Request::Listing,
             Operation::Read { sector } => Request::Read(sector),
             Operation::Write(write) => Request::Write(vec![write]),

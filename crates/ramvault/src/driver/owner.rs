@@ -214,6 +214,7 @@ impl Owner {
                 self.close_senders.push(sender);
                 // A migration's inputs are refused from now on, so no operation may wait for one.
                 self.volume.cancel_export();
+                self.volume.close_snapshots();
             }
         }
     }

@@ -133,6 +133,9 @@ impl VolumeHistory {
         assert!(version >= floor, "freshness: sector {sector} was read as version {version} after {floor}");
         match &content {
             Some(SectorContent::Lost) => panic!("a read of sector {sector} returned a lost value"),
+            Some(SectorContent::Unverified(_)) => {
+                panic!("a read of sector {sector} returned an unverified value")
+            }
             Some(SectorContent::Written(body)) => {
                 let write_index = Wallet::decode(body).write_index;
                 let is_target = self.get_writes(write_index).iter().any(|write| write.sector == sector);
