@@ -79,6 +79,7 @@ pub use creation::{
 pub use credential::{Credential, CredentialError};
 pub use error::{ConnectionFailures, Error};
 pub use manifest_key::{ManifestSigningKey, ManifestVerifyingKey};
+pub use memory::require_memory_protection;
 pub use metrics::MetricsSnapshot;
 pub use migration::{
     MigrationError, MigrationSpec, force_replace_migration_target, migrate_unused_volume, migrate_volume,

@@ -37,10 +37,13 @@ pub(crate) fn protect_process_memory() {
 }
 
 /// Repeats the protection, which `fork` and `setuid` end, and fails if plaintext could reach a disk.
-pub(crate) fn require_memory_protection(addresses: &Addresses) -> Result<(), Error> {
+///
+/// Every attach calls it. A program that handles sectors without one passes `None`, or else the volume's addresses,
+/// which exempt a local test cluster from the check of swap.
+pub fn require_memory_protection<'a>(addresses: impl Into<Option<&'a Addresses>>) -> Result<(), Error> {
     disable_core_dumps().map_err(|error| Error::System(format!("cannot disable core dumps: {error}")))?;
     let Err(lock_error) = lock_process_memory() else { return Ok(()) };
-    if is_local_cluster(addresses)
+    if addresses.into().is_some_and(is_local_cluster)
         || std::env::var_os(ALLOW_SWAP_VARIABLE).is_some_and(|value| value == "1")
         || !is_swap_enabled().map_err(|error| Error::System(error.to_string()))?
     {

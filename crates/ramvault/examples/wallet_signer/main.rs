@@ -13,7 +13,9 @@ use std::io::{BufRead, Read, Write};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use clap::Parser;
 use ramvault::{Addresses, Credential, Error, InvalidArgument, Lifecycle, Options, Volume};
+use ramvault_backup::{BackupArguments, BackupLoop, BackupOptions};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -25,8 +27,30 @@ use wallet::{AttemptFailed, LimitReached, Payment};
 const MAX_REQUEST_BYTES: usize = 4096;
 /// Several times the stack that a request uses.
 const WIPED_STACK_BYTES: usize = 256 << 10;
-const USAGE: &str = "usage: wallet_signer [standby] CREDENTIAL_FILE ADDRESSES_FILE
+const USAGE: &str = "wallet_signer [OPTIONS] [standby] CREDENTIAL_FILE ADDRESSES_FILE
        wallet_signer link CREDENTIAL_FILE ADDRESSES_FILE CREDENTIAL_FILE ADDRESSES_FILE...";
+
+#[derive(Parser)]
+#[command(override_usage = USAGE)]
+struct Arguments {
+    #[arg(hide = true)]
+    words: Vec<String>,
+
+    #[command(flatten)]
+    backup: BackupArguments,
+}
+
+/// What an attach needs.
+struct Settings {
+    credential: Credential,
+    addresses: Addresses,
+    backup_options: Option<BackupOptions>,
+}
+
+struct AttachedSigner {
+    signer: Signer,
+    backups: Option<BackupLoop>,
+}
 
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
@@ -38,26 +62,34 @@ enum Request {
     Delete { wallet: u64 },
     Deliver(String),
     Resend { partition: u64 },
+    Metrics {},
 }
 
 fn main() -> anyhow::Result<()> {
-    match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
+    let arguments = Arguments::parse();
+    // The backup loop logs its failures.
+    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
+    let load_settings = |credential_path, addresses_path| {
+        let (credential, addresses) = load_volume_files(credential_path, addresses_path)?;
+        anyhow::Ok(Settings { credential, addresses, backup_options: arguments.backup.load_options()? })
+    };
+    match &arguments.words[..] {
         [command, paths @ ..] if command == "link" && paths.len() >= 4 && paths.len() % 2 == 0 => {
             let volumes = paths.chunks(2).map(|pair| load_volume_files(&pair[0], &pair[1]));
             ramvault::block_on(link::link_volumes(&volumes.collect::<Result<Vec<_>, _>>()?))
         }
         [credential_path, addresses_path] => {
-            let (credential, addresses) = load_volume_files(credential_path, addresses_path)?;
-            serve_requests(&credential, &addresses, None)
+            serve_requests(&load_settings(credential_path, addresses_path)?, None)
         }
         [command, credential_path, addresses_path] if command == "standby" => {
-            let (credential, addresses) = load_volume_files(credential_path, addresses_path)?;
-            let volume =
-                ramvault::block_on(Volume::wait_for_takeover(&credential, &addresses, Options::default()))?;
+            let settings = load_settings(credential_path, addresses_path)?;
+            let takeover =
+                Volume::wait_for_takeover(&settings.credential, &settings.addresses, Options::default());
+            let volume = ramvault::block_on(takeover)?;
             writeln!(std::io::stderr(), "took over with epoch {}", volume.epoch())?;
-            serve_requests(&credential, &addresses, Some(start_signer(volume)))
+            serve_requests(&settings, Some(start_signer(volume, &settings)?))
         }
-        _ => bail!(USAGE),
+        _ => bail!("usage: {USAGE}"),
     }
 }
 
@@ -74,15 +106,11 @@ fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
 
 /// Without `signer`, it takes over when a request reaches it. Attaching fences the previous signer, so a wrong
 /// failover decision costs time, never a counter.
-fn serve_requests(
-    credential: &Credential,
-    addresses: &Addresses,
-    mut signer: Option<Signer>,
-) -> anyhow::Result<()> {
+fn serve_requests(settings: &Settings, mut signer: Option<AttachedSigner>) -> anyhow::Result<()> {
     while let Some(line) = read_line(&mut std::io::stdin().lock())? {
         // `exit_when_fenced` waits for this lock, so a request that has started gets its answer.
         let mut output = std::io::stdout().lock();
-        let result = run_request(&line, &mut signer, credential, addresses);
+        let result = run_request(&line, &mut signer, settings);
         // Deriving a key pair and signing leave copies of the key on the stack.
         zeroize::zeroize_stack::<WIPED_STACK_BYTES>();
         let answer = match &result {
@@ -100,15 +128,20 @@ fn serve_requests(
         }
     }
     // After a close, `ramvault down` can rule out that this signer is only cut off.
-    if let Some(signer) = signer {
+    if let Some(AttachedSigner { signer, backups }) = signer {
+        let backup_result = backups.map_or(Ok(()), BackupLoop::stop);
         ramvault::block_on(signer.volume.close())?;
+        backup_result.context("the last backup failed")?;
     }
     Ok(())
 }
 
-fn start_signer(volume: Volume) -> Signer {
+fn start_signer(volume: Volume, settings: &Settings) -> anyhow::Result<AttachedSigner> {
+    let backups = settings.backup_options.clone().map(|options| BackupLoop::start(&volume, options));
+    // Only a lack of threads fails it, which says nothing about a request.
+    let backups = backups.transpose().map_err(|error| Error::System(error.to_string()))?;
     exit_when_fenced(&volume);
-    Signer { volume }
+    Ok(AttachedSigner { signer: Signer { volume }, backups })
 }
 
 /// Ends an idle process too. The volume proves each answer current, so an outage needs no timeout here.
@@ -131,11 +164,10 @@ fn exit_when_fenced(volume: &Volume) {
 #[inline(never)]
 fn run_request(
     line: &[u8],
-    signer: &mut Option<Signer>,
-    credential: &Credential,
-    addresses: &Addresses,
+    signer: &mut Option<AttachedSigner>,
+    settings: &Settings,
 ) -> anyhow::Result<Value> {
-    ramvault::block_on(handle_request(line, signer, credential, addresses))
+    ramvault::block_on(handle_request(line, signer, settings))
 }
 
 /// `refused` is final, so it rests only on the request or on committed sectors. An error about the volume's
@@ -166,15 +198,19 @@ fn read_line(input: &mut impl BufRead) -> std::io::Result<Option<Vec<u8>>> {
 
 async fn handle_request(
     line: &[u8],
-    signer: &mut Option<Signer>,
-    credential: &Credential,
-    addresses: &Addresses,
+    signer: &mut Option<AttachedSigner>,
+    settings: &Settings,
 ) -> anyhow::Result<Value> {
     ensure!(line.len() <= MAX_REQUEST_BYTES, "the request exceeds {MAX_REQUEST_BYTES} bytes");
     let request = parse_json(line)?;
-    let signer = match signer {
+    let AttachedSigner { signer, backups } = match signer {
         Some(signer) => signer,
-        None => signer.insert(start_signer(Volume::attach(credential, addresses).await?)),
+        // A scrape must not fence the signer that serves.
+        None if matches!(request, Request::Metrics {}) => return Ok(json!({ "ok": "" })),
+        None => signer.insert(start_signer(
+            Volume::attach(&settings.credential, &settings.addresses).await?,
+            settings,
+        )?),
     };
     Ok(match request {
         Request::Create { wallet, balance } => json!({ "ok": signer.create_wallet(wallet, balance).await? }),
@@ -195,6 +231,10 @@ async fn handle_request(
         }
         Request::Deliver(text) => format_messages(signer.deliver_message(Envelope::decode(&text)?).await?)?,
         Request::Resend { partition } => format_messages(signer.repeat_requests(partition).await?)?,
+        Request::Metrics {} => {
+            let backup_metrics = backups.as_ref().map(BackupLoop::encode_metrics).unwrap_or_default();
+            json!({ "ok": signer.volume.encode_metrics() + &backup_metrics })
+        }
     })
 }
 

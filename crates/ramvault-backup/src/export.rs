@@ -1,0 +1,160 @@
+//! Takes a snapshot of an attached volume, and writes it as the next backup.
+
+use ramvault::{
+    ManifestSigningKey, SECTOR_BYTES, Scan, ScanItem, ScanValue, SectorState, Version, Volume, block_on,
+};
+
+use crate::staging::delete_abandoned_directories;
+use crate::{
+    AsRecord, Backup, BackupError, BackupOptions, BackupWriter, Catalog, Chain, Content, Position, Record,
+};
+
+/// Each attempt waits for the volume's operation timeout.
+const MAX_SCAN_ATTEMPTS: usize = 3;
+/// An increment reads its parent's lost sectors again, up to this many. More wait for the next full backup.
+const MAX_RETRIED_LOST_SECTORS: u64 = 65_536;
+
+impl AsRecord for ScanItem {
+    fn as_record(&self) -> Record<'_> {
+        let (version, content, is_unverified) = match &self.value {
+            ScanValue::Stored(sector) => {
+                let content = match sector.data().and_then(<[u8]>::first_chunk::<SECTOR_BYTES>) {
+                    Some(data) => Content::Written(data),
+                    None if sector.state() == SectorState::Discarded => Content::Discarded,
+                    None => Content::Unwritten,
+                };
+                (Some(sector.version()), content, sector.is_unverified())
+            }
+            ScanValue::Lost(version) => (*version, Content::Lost, false),
+            ScanValue::Missing => (None, Content::Missing, false),
+            ScanValue::Erased => (None, Content::Erased, false),
+        };
+        let sector = self.sector.try_into().expect("a sector's header has its index in 32 bits");
+        Record { sector, version: version.unwrap_or(Version::UNWRITTEN), content, is_unverified }
+    }
+}
+
+/// Writes one backup of `volume`, and blocks until it is durable. Other calls on the volume continue.
+///
+/// It is an increment if the directory has an intact chain for the same recipients, unless `is_full` is set.
+/// `report_progress` gets the number of sectors read so far.
+pub fn export_backup(
+    volume: &Volume,
+    options: &BackupOptions,
+    is_full: bool,
+    report_progress: impl Fn(u64),
+) -> Result<Backup, BackupError> {
+    let key = volume.get_manifest_key();
+    let mut catalog = Catalog::open(&options.directory, key.get_verifying_key())?;
+    delete_abandoned_directories(&catalog.directory, volume.epoch())?;
+    let chain = load_continuable_chain(&mut catalog, options).ok().filter(|_| !is_full);
+    Export::start_next(volume, key, &catalog, chain.as_ref(), options)?.write_backup(|sector_count| {
+        report_progress(sector_count);
+        Ok(())
+    })
+}
+
+/// Returns the chain, unless it is damaged or has other recipients. Every recipient must be able to read a whole chain.
+pub(crate) fn load_continuable_chain(
+    catalog: &mut Catalog,
+    options: &BackupOptions,
+) -> Result<Chain, BackupError> {
+    let chain = catalog.load_chain()?;
+    match chain.get_newest().manifest.recipients == options.recipients.list_keys() {
+        true => Ok(chain),
+        false => Err(BackupError::InvalidKey("the newest backup has other recipients".into())),
+    }
+}
+
+/// An open snapshot, and the backup that it will become.
+pub(crate) struct Export {
+    scan: Scan,
+    writer: BackupWriter,
+}
+
+impl Export {
+    /// Starts the increment of `chain`, or else a new chain.
+    ///
+    /// The caller has read `catalog` before this snapshot, so the snapshot is later than every backup in it.
+    pub fn start_next(
+        volume: &Volume,
+        key: &ManifestSigningKey,
+        catalog: &Catalog,
+        chain: Option<&Chain>,
+        options: &BackupOptions,
+    ) -> Result<Self, BackupError> {
+        let position = chain.map_or(Position::NewChain, |chain| Position::IncrementOf(chain.get_newest()));
+        Self::start(
+            volume,
+            key,
+            catalog,
+            position,
+            &chain.map(list_retried_sectors).unwrap_or_default(),
+            options,
+        )
+    }
+
+    /// An increment also has `extra_sectors`, whatever their versions.
+    pub fn start(
+        volume: &Volume,
+        key: &ManifestSigningKey,
+        catalog: &Catalog,
+        position: Position<'_>,
+        extra_sectors: &[u64],
+        options: &BackupOptions,
+    ) -> Result<Self, BackupError> {
+        let snapshot = block_on(volume.snapshot())?;
+        if snapshot.volume_id() != key.get_verifying_key().volume_id {
+            return Err(BackupError::Migrated);
+        }
+        let description = (snapshot.capacity(), snapshot.version());
+        let mut writer = BackupWriter::new(catalog, position, description, key, &options.recipients);
+        writer.thread_count = options.thread_count;
+        let scan = match position {
+            Position::IncrementOf(parent) => snapshot.scan_changes(parent.manifest.version, extra_sectors),
+            Position::NewChain | Position::FullAfter(_) => snapshot.scan(),
+        };
+        Ok(Self { scan, writer })
+    }
+
+    /// `check_progress` gets the number of sectors read so far. Its error ends the backup.
+    pub fn write_backup(
+        self,
+        check_progress: impl Fn(u64) -> Result<(), BackupError>,
+    ) -> Result<Backup, BackupError> {
+        let (mut scan, mut sector_count) = (self.scan, 0);
+        let mut read_batch = || {
+            let batch = read_batch_with_retries(&mut scan)?;
+            sector_count += batch.as_ref().map_or(0, Vec::len) as u64;
+            check_progress(sector_count).map(|()| batch)
+        };
+        let batches = std::iter::from_fn(|| read_batch().transpose()).fuse();
+        self.writer.write_backup(batches.flat_map(|batch| {
+            let (items, error) =
+                batch.map_or_else(|error| (Vec::new(), Some(Err(error))), |items| (items, None));
+            items.into_iter().map(Ok).chain(error)
+        }))
+    }
+}
+
+fn read_batch_with_retries(scan: &mut Scan) -> Result<Option<Vec<ScanItem>>, ramvault::Error> {
+    for _ in 1..MAX_SCAN_ATTEMPTS {
+        match block_on(scan.next_batch()) {
+            Err(ramvault::Error::Unavailable { .. }) => {}
+            result => return result,
+        }
+    }
+    block_on(scan.next_batch())
+}
+
+/// Returns the sectors that `chain` has without a value, and that may get one without a new version.
+///
+/// The full backup's are among them because it may have finished after the increment that follows it.
+fn list_retried_sectors(chain: &Chain) -> Vec<u64> {
+    let newest = &chain.get_newest().manifest;
+    let mut sectors = &chain.get_full().manifest.unread_sectors | &newest.unread_sectors;
+    if newest.lost_sectors.len() <= MAX_RETRIED_LOST_SECTORS {
+        sectors |= &newest.lost_sectors;
+    }
+    sectors.into_iter().map(u64::from).collect()
+}

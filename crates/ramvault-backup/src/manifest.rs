@@ -1,0 +1,158 @@
+//! The signed description of one backup.
+//!
+//! The file is [`MAGIC`], the format and the length of the body (each a little-endian `u32`), the volume's id, the body,
+//! which is the postcard encoding of [`Manifest`], and the Ed25519 signature of all that. Only a signed body is parsed.
+
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use ramvault::{ManifestSigningKey, ManifestVerifyingKey, Version};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Defect, SectorCounts};
+
+const MAGIC: &[u8; 16] = b"ramvault backup\n";
+const FORMAT: u32 = 1;
+const PREFIX_BYTES: usize = MAGIC.len() + 4 + 4 + 32;
+const SIGNATURE_BYTES: usize = 64;
+/// Enough for the parts and the lost sectors of 400 million sectors.
+pub(crate) const MAX_MANIFEST_BYTES: u64 = 64 << 20;
+
+/// A SHA-256 hash.
+pub type Digest = [u8; 32];
+
+/// Identifies a backup among those of its volume, and names its directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BackupName {
+    /// Counts from 1. A full backup that was written beside the increments shares the number of the one before it.
+    pub sequence: u64,
+    /// Whether it has every sector, and not only those that changed since its parent.
+    pub is_full: bool,
+}
+
+impl BackupName {
+    /// Leaves room to count on from any name that the host makes up.
+    const MAX_SEQUENCE: u64 = u64::MAX / 2;
+
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let (digits, kind) = text.split_once('-')?;
+        let name = Self { sequence: digits.parse().ok()?, is_full: kind == "full" };
+        (name.sequence <= Self::MAX_SEQUENCE && name.to_string() == text).then_some(name)
+    }
+}
+
+impl fmt::Display for BackupName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:010}-{}", self.sequence, if self.is_full { "full" } else { "incremental" })
+    }
+}
+
+/// What the signer asserts about one backup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The volume's number of sectors.
+    pub capacity: u64,
+    /// See [`BackupName`].
+    pub sequence: u64,
+    /// An increment has the sectors that were written at this version or later. `None` in a full backup.
+    pub since: Option<Version>,
+    /// The snapshot's version: the backup has every write below it, and no other.
+    pub version: Version,
+    /// The hash of the manifest that an increment continues, or of the increment that a full backup follows.
+    pub parent: Option<Digest>,
+    /// The time of the snapshot by the signer's clock, which the host can set.
+    pub unix_time_ms: u64,
+    /// The public keys to which the parts are encrypted.
+    pub recipients: Vec<String>,
+    /// The states of its sectors.
+    pub counts: SectorCounts,
+    /// The sectors that it has as lost. Retention keeps the backups that may have their bodies.
+    pub lost_sectors: RoaringBitmap,
+    /// The highest known version of those.
+    pub newest_lost_version: Version,
+    /// The sectors that it has as missing or erased. The next increment reads them again.
+    pub unread_sectors: RoaringBitmap,
+    /// The encrypted files, by index.
+    pub parts: Vec<PartSummary>,
+}
+
+/// The size and the hash of an encrypted file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct PartSummary {
+    pub bytes: u64,
+    pub digest: Digest,
+}
+
+impl Manifest {
+    /// Returns the name under which it was published.
+    pub fn get_name(&self) -> BackupName {
+        BackupName { sequence: self.sequence, is_full: self.since.is_none() }
+    }
+
+    /// Returns the size of all parts.
+    pub fn get_bytes(&self) -> u64 {
+        self.parts.iter().fold(0, |sum, part| part.bytes.saturating_add(sum))
+    }
+
+    /// Returns the time since the snapshot, by this machine's clock.
+    pub fn get_age(&self) -> Duration {
+        Duration::from_millis(get_unix_time_ms().saturating_sub(self.unix_time_ms))
+    }
+
+    /// Returns the signed file.
+    pub fn encode(&self, key: &ManifestSigningKey) -> Vec<u8> {
+        sign_manifest_body(&postcard::to_vec(self).expect("a vector accepts any manifest"), key)
+    }
+
+    /// Verifies and parses the output of [`encode`](Self::encode).
+    pub fn decode(bytes: &[u8], key: &ManifestVerifyingKey) -> Result<Self, Defect> {
+        if !bytes.starts_with(&MAGIC[..MAGIC.len().min(bytes.len())]) {
+            return Err(Defect::NotAManifest);
+        }
+        let Some((prefix, _)) = bytes.split_first_chunk::<PREFIX_BYTES>() else {
+            let expected_bytes = (PREFIX_BYTES + SIGNATURE_BYTES) as u64;
+            return Err(Defect::Truncated { expected_bytes, actual_bytes: bytes.len() as u64 });
+        };
+        let read_field = |index: usize| u32::from_le_bytes(prefix[MAGIC.len()..].as_chunks().0[index]);
+        if read_field(0) != FORMAT {
+            return Err(Defect::UnsupportedFormat { expected: FORMAT, actual: read_field(0) });
+        }
+        check_size(u64::from(read_field(1)) + (PREFIX_BYTES + SIGNATURE_BYTES) as u64, bytes.len() as u64)?;
+        let mut volume_id = key.volume_id;
+        volume_id.0.0.copy_from_slice(&prefix[PREFIX_BYTES - 32..]);
+        if volume_id != key.volume_id {
+            return Err(Defect::Foreign {
+                expected: key.volume_id.to_string(),
+                actual: volume_id.to_string(),
+            });
+        }
+        let (signed_bytes, signature) = bytes.split_last_chunk().expect("the size is checked");
+        if !key.verify_manifest(signed_bytes, signature) {
+            return Err(Defect::WrongSignature);
+        }
+        postcard::from_bytes_exact(&signed_bytes[PREFIX_BYTES..])
+            .map_err(|error| Defect::Malformed(error.to_string()))
+    }
+}
+
+/// Returns the manifest file around `body`. The fuzzer signs its inputs with it, so that they reach the parser.
+pub fn sign_manifest_body(body: &[u8], key: &ManifestSigningKey) -> Vec<u8> {
+    let (length, volume_id) = ((body.len() as u32).to_le_bytes(), key.get_verifying_key().volume_id);
+    let mut bytes = [MAGIC, &FORMAT.to_le_bytes()[..], &length, &volume_id.0.0, body].concat();
+    bytes.extend(key.sign_manifest(&bytes));
+    bytes
+}
+
+pub(crate) fn check_size(expected_bytes: u64, actual_bytes: u64) -> Result<(), Defect> {
+    match actual_bytes.cmp(&expected_bytes) {
+        std::cmp::Ordering::Less => Err(Defect::Truncated { expected_bytes, actual_bytes }),
+        std::cmp::Ordering::Equal => Ok(()),
+        std::cmp::Ordering::Greater => Err(Defect::Extended { expected_bytes, actual_bytes }),
+    }
+}
+
+pub(crate) fn get_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+}

@@ -1,0 +1,108 @@
+//! Passes a backup's sectors to the library's restore primitives.
+
+use std::collections::VecDeque;
+
+use ramvault::{
+    CopyOutcome, MAX_OFFERED_COPIES, OfferMode, Operation, ScanItem, ScanValue, Sector, Version, Volume,
+};
+
+use crate::{BackupError, BackupReader, Content, Record, SectorCounts, SectorStream};
+
+const MAX_OPEN_COPIES: usize = 16_384;
+/// Small enough that the window stays full while the slowest home of one offer answers.
+const OFFER_LENGTH: usize = MAX_OFFERED_COPIES / 4;
+
+/// What the version proof made of a backup's written sectors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct InPlaceReport {
+    /// Their bodies were lost, and the backup had their last writes.
+    pub restored_count: u64,
+    /// They needed no restore.
+    pub intact_count: u64,
+    /// Their bodies are lost, and the backup lacks their last writes. They keep refusing.
+    pub unproven_count: u64,
+    /// Their arrays did not answer, or are lost.
+    pub unavailable_count: u64,
+}
+
+impl InPlaceReport {
+    fn add_outcomes(&mut self, offer: Operation<Vec<CopyOutcome>>) -> Result<(), BackupError> {
+        for outcome in offer.wait()? {
+            *match outcome {
+                CopyOutcome::Restored => &mut self.restored_count,
+                CopyOutcome::Current | CopyOutcome::Outdated => &mut self.intact_count,
+                CopyOutcome::Unproven => &mut self.unproven_count,
+                CopyOutcome::Unavailable => &mut self.unavailable_count,
+            } += 1;
+        }
+        Ok(())
+    }
+}
+
+impl BackupReader {
+    /// Decrypts and parses the whole chain, and counts the sectors that a restore would get.
+    /// `report_progress` gets the number of parts read.
+    pub fn count_sectors(&self, report_progress: impl Fn(u64)) -> Result<SectorCounts, BackupError> {
+        let (mut counts, mut stream) = (SectorCounts::default(), self.read_sectors()?);
+        while stream.read_part(|record| counts.add_record(&record))? {
+            report_progress(stream.get_part_count());
+        }
+        Ok(counts)
+    }
+
+    /// Gives each lost sector of `volume` its body from the backup, if that is provably its last write. It changes no
+    /// other sector, so it can be repeated, also beside other calls. `report_progress` gets the number of parts read.
+    pub fn restore_in_place(
+        &self,
+        volume: &Volume,
+        report_progress: impl Fn(u64),
+    ) -> Result<InPlaceReport, BackupError> {
+        // Another volume has other writes under the same versions.
+        self.check_volume(volume.get_manifest_key().get_verifying_key().volume_id)?;
+        let (mut report, mut stream, mut offers) =
+            (InPlaceReport::default(), self.read_sectors()?, VecDeque::new());
+        let mut copies = Vec::new();
+        while stream.read_part(|record| {
+            copies.extend(record.get_data().map(|_| (u64::from(record.sector), create_sector(&record))));
+        })? {
+            while !copies.is_empty() {
+                if offers.len() == MAX_OPEN_COPIES / OFFER_LENGTH {
+                    report.add_outcomes(offers.pop_front().expect("the window is full"))?;
+                }
+                let offer = copies.split_off(copies.len().saturating_sub(OFFER_LENGTH));
+                offers.push_back(volume.offer_copies(offer, OfferMode::Restore));
+            }
+            report_progress(stream.get_part_count());
+        }
+        offers.into_iter().try_for_each(|offer| report.add_outcomes(offer)).map(|()| report)
+    }
+}
+
+impl SectorStream<'_> {
+    /// Returns the sectors in the form that `ramvault::restore_volume` and `ramvault::migrate_with_backup` take.
+    pub fn iter_items(&mut self) -> impl Iterator<Item = Result<Vec<ScanItem>, String>> {
+        std::iter::from_fn(|| {
+            let mut items = Vec::new();
+            let result = self.read_part(|record| items.push(create_item(&record)));
+            result.map(|has_read| has_read.then_some(items)).map_err(|error| error.to_string()).transpose()
+        })
+    }
+}
+
+fn create_sector(record: &Record<'_>) -> Sector {
+    Sector::from_backup(record.version, record.get_data()).expect("a record's body has the size of a sector")
+}
+
+fn create_item(record: &Record<'_>) -> ScanItem {
+    let value = match record.content {
+        Content::Written(_) | Content::Discarded | Content::Unwritten => {
+            ScanValue::Stored(create_sector(record))
+        }
+        Content::Lost => {
+            ScanValue::Lost(Some(record.version).filter(|&version| version != Version::UNWRITTEN))
+        }
+        Content::Missing => ScanValue::Missing,
+        Content::Erased => ScanValue::Erased,
+    };
+    ScanItem { sector: record.sector.into(), value }
+}

@@ -1,0 +1,9 @@
+//! Backups in temporary directories, of made-up records and of volumes inside this process.
+
+mod backup_loop;
+mod format;
+mod fuzz_checks;
+mod keys;
+mod refusals;
+mod retention;
+mod support;

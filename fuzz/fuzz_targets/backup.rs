@@ -1,0 +1,6 @@
+#![no_main]
+
+#[path = "../src/backup.rs"]
+mod backup;
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| _ = backup::check_backup_parsers(bytes));
