@@ -103,6 +103,11 @@ impl Driver {
                         sectors.into_iter().map(|sector| (sector, Ok(StoredValue::Unwritten))).collect();
                     ArrayEvent::BulkRead { token, results }
                 }
+                ArrayCommand::ScanLabels => {
+                    let labels =
+                        vec![ramvault_protocol::Label::Empty; self.state.get_layout().line_count() as usize];
+                    ArrayEvent::Labels { first_sector: 0, labels }
+                }
                 ArrayCommand::Confirm { token } => ArrayEvent::Confirmed { token },
                 ArrayCommand::WaitStable { token } => ArrayEvent::Stable { token },
             };

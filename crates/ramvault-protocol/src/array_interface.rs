@@ -57,6 +57,8 @@ pub enum ArrayCommand {
     Read { token: u64, sector: SectorIndex },
     /// Like `Read`, but an array whose stripes have labels returns only the header of a written sector.
     ReadLabel { token: u64, sector: SectorIndex },
+    /// Like a `ReadLabel` of every sector, with far fewer bytes. [`ArrayEvent::Labels`] reports each sector once.
+    ScanLabels,
     /// Like `Read`, but returns [`StoredValue::Header`] for a written sector, even if its body is lost.
     ReadHeader { token: u64, sector: SectorIndex },
     /// A `Read` of each of the distinct `sectors`, for a scan: it asks only a read quorum, and no `Read` waits for it in
@@ -125,6 +127,11 @@ pub enum ArrayEvent {
         token: u64,
         results: Vec<(SectorIndex, Result<StoredValue, ReadError>)>,
     },
+    /// A part of the result of `ScanLabels`, for consecutive sectors.
+    Labels {
+        first_sector: u32,
+        labels: Vec<Label>,
+    },
     /// Reported on each change, also while attaching. An array starts as available.
     Availability(Result<(), Unavailability>),
     /// Reported on each change, also while the array is available. It only explains a timeout.
@@ -169,6 +176,15 @@ pub enum StoredValue {
     Label([u8; 16]),
     /// Only `ReadHeader` returns it.
     Header(HeaderReport),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Label {
+    /// Unwritten or discarded.
+    Empty,
+    Written([u8; 16]),
+    /// The scan has given up on the sector, which needs a `ReadLabel`.
+    Unknown,
 }
 
 /// What a read quorum holds of a sector's newest write.

@@ -25,6 +25,9 @@ pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
 /// The most sectors in a read, a repair, a repair hint or a scrubbed range. A refill range may have more.
 pub const MAX_FETCH_SECTORS: usize = 128;
 
+/// The most sectors in a `LabelScan`.
+pub const MAX_SCAN_SECTORS: usize = 512;
+
 /// A sender stops adding entries to a message at this size. One more entry still fits the limit.
 pub(crate) const TARGET_MESSAGE_BYTES: usize = 96 << 10;
 
@@ -297,6 +300,28 @@ pub enum Body {
         ballot: Ballot,
         round_trip: Duration,
     },
+    /// The owner's read of a range of labels. Since version 6.
+    LabelScan(LabelScan),
+    LabelScanReply {
+        request_id: u64,
+        progress: Progress,
+        /// `None` if the sender lacks the version of a sector.
+        digest: Option<LabelDigest>,
+        /// If requested: each sector's version, followed by its header unless that is 0.
+        labels: ramvault_codec::SecretBytes,
+    },
+}
+
+/// The SHA-256 of the little-endian versions of a range. A sector without a value has version 0.
+pub type LabelDigest = [u8; 32];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LabelScan {
+    pub request_id: u64,
+    /// As in a [`Fetch`].
+    pub position: Version,
+    pub sectors: std::ops::Range<u32>,
+    pub needs_headers: bool,
 }
 
 /// The sender's sectors of unknown version in `first_sector..next_sector`.
@@ -322,6 +347,7 @@ impl Body {
     fn get_min_version(&self) -> u16 {
         match self {
             Self::MajorityPrepare { .. } | Self::MajorityLevel { .. } | Self::FetchHeaders(_) => 6,
+            Self::LabelScan(_) | Self::LabelScanReply { .. } => 6,
             _ => MIN_PROTOCOL_VERSION,
         }
     }
@@ -333,6 +359,7 @@ impl Body {
             | Self::Presence(Presence { progress, .. })
             | Self::FetchReply { progress, .. }
             | Self::FetchDeclined { progress, .. }
+            | Self::LabelScanReply { progress, .. }
             | Self::Status { progress, .. }
             | Self::ProbeReply { progress, .. }
             | Self::CatchUpReply { progress, .. }

@@ -315,6 +315,18 @@ fn create_version_6_messages() -> Vec<Message> {
             header_coverage: HeaderCoverage::Complete,
             expects_seal: true,
         }),
+        Body::LabelScan(ramvault_protocol::message::LabelScan {
+            request_id: 86,
+            position: version,
+            sectors: 512..1024,
+            needs_headers: true,
+        }),
+        Body::LabelScanReply {
+            request_id: 86,
+            progress,
+            digest: Some([0xee; 32]),
+            labels: SecretBytes::zeroed(8),
+        },
     ];
     let messages = bodies.into_iter().map(|body| Message { segment: Segment(3), body });
     create_version_5_messages().into_iter().chain(messages).collect()

@@ -13,6 +13,7 @@ mod erasure;
 mod fencing;
 mod headers;
 mod integrity;
+mod label_scan;
 mod large_arrays;
 mod leave;
 mod levels;

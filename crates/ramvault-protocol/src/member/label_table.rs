@@ -2,6 +2,8 @@
 //!
 //! It has no tags. Like the cells' counters, it relies on the protection of the enclave's own memory.
 
+use std::ops::Range;
+
 use ramvault_codec::{Geometry, SecretBytes, wipe};
 
 use super::cell::CellValue;
@@ -72,6 +74,17 @@ impl LabelTable {
             State::Missing | State::Unknown => return None,
         };
         Some((version, content))
+    }
+
+    /// Returns the little-endian version of each of `sectors`, with 0 for one without a value. Returns `None` if one
+    /// is out of range, or has neither a label nor a header.
+    pub fn encode_written_versions(&self, sectors: Range<u32>) -> Option<Vec<u8>> {
+        let states = self.states.get(sectors.start as usize..sectors.end as usize)?;
+        let encode_version = |&(version, state): &(Version, State)| {
+            if state == State::Empty { [0; 8] } else { version.0.to_le_bytes() }
+        };
+        let is_complete = states.iter().all(|(_, state)| !state.lacks_label());
+        is_complete.then(|| Vec::from_iter(states.iter().map(encode_version)).into_flattened())
     }
 
     pub fn is_complete(&self) -> bool {

@@ -17,6 +17,7 @@ mod hints;
 #[cfg(feature = "inspection")]
 mod inspection;
 mod install;
+mod label_scan;
 mod label_table;
 mod labels;
 mod leave;
@@ -447,6 +448,7 @@ impl Member {
             Body::Write(write) => self.handle_write(write),
             Body::Fetch(fetch) => self.handle_read(fetch, ReplyKind::Shards),
             Body::FetchLabels(fetch) => self.handle_read(fetch, ReplyKind::LabelAndHeader),
+            Body::LabelScan(scan) => self.handle_label_scan(key, scan),
             Body::FetchHeaders(fetch) => self.handle_read(fetch, ReplyKind::Header),
             Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
             _ => self.counters.refused_messages += 1,

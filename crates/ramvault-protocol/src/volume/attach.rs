@@ -4,17 +4,16 @@ use std::mem;
 
 use super::array::ArrayState;
 use super::bulk::BulkPurpose;
-use super::header::{Header, decode_header};
+use super::labels::LabelProgress;
 use super::lines::LinePool;
 use super::preload::Preload;
-use super::sectors::EntryKey;
 use super::standby::Standby;
 use super::write_back::Eviction;
 use super::{
-    AttachCondition, Corruption, InvalidArgument, SectorContent, SectorValue, UnavailableCause, UnknownCause,
-    VolumeError, VolumeLayout, VolumeState, VolumeStatus, VolumeVersion,
+    AttachCondition, InvalidArgument, UnavailableCause, UnknownCause, VolumeError, VolumeLayout, VolumeState,
+    VolumeStatus,
 };
-use crate::{ArrayCommand, Cap, Epoch, ReadError, SectorIndex, StoredValue, Timestamp};
+use crate::{ArrayCommand, Epoch, Timestamp};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -37,12 +36,7 @@ pub(super) struct AttachProgress {
     /// Whether the connected signer has just said that it is restoring sectors, of which it may have the only copy.
     pub is_owner_restoring: bool,
     pub standby: Option<Standby>,
-    /// The lines that hold a sector, until the last label is read.
-    found_lines: Vec<(VolumeVersion, EntryKey)>,
-    next_line: u32,
-    unread_line_count: u32,
-    /// When the last label arrived.
-    label_time: Option<Timestamp>,
+    pub labels: LabelProgress,
 }
 
 impl AttachProgress {
@@ -56,10 +50,7 @@ impl AttachProgress {
             has_takeover_checks: false,
             is_owner_restoring: false,
             standby: None,
-            found_lines: Vec::new(),
-            next_line: 0,
-            label_time: None,
-            unread_line_count: layout.line_count(),
+            labels: LabelProgress::new(layout.line_count()),
         }
     }
 }
@@ -73,7 +64,7 @@ impl<C> VolumeState<C> {
 
     /// Whether the attach has ended and every label is read. An unread one could hide any sector's newest value.
     pub(super) fn is_ready(&self) -> bool {
-        matches!(self.status, VolumeStatus::Serving { .. }) && self.attach.unread_line_count == 0
+        matches!(self.status, VolumeStatus::Serving { .. }) && self.attach.labels.unread_line_count == 0
     }
 
     pub(super) fn handle_attached(&mut self, array: usize, epoch: Epoch) {
@@ -93,10 +84,7 @@ impl<C> VolumeState<C> {
                     .push_back((home, command.unwrap_or(ArrayCommand::Attach { epoch: Some(epoch) })));
             }
             if array == self.layout.cache_array() {
-                let max_count = self.config.max_open_line_reads;
-                for _ in 0..Cap::OpenLineReads.truncate(self.attach.unread_line_count, max_count).max(1) {
-                    self.read_next_label(array);
-                }
+                self.commands.push_back((array, ArrayCommand::ScanLabels));
             }
         }
         match self.status {
@@ -109,42 +97,6 @@ impl<C> VolumeState<C> {
     pub(super) fn is_permanently_unavailable(&self, array: usize) -> bool {
         let state = &self.arrays[array];
         state.inactive_lifecycle.is_some() || state.unavailability.is_some_and(|cause| cause.is_lost())
-    }
-
-    fn read_next_label(&mut self, cache: usize) {
-        let line = self.attach.next_line;
-        if line < self.layout.line_count() {
-            self.attach.next_line += 1;
-            self.commands.push_back((
-                cache,
-                ArrayCommand::ReadLabel { token: line.into(), sector: SectorIndex(line) },
-            ));
-        }
-    }
-
-    pub(super) fn handle_label_read(
-        &mut self,
-        cache: usize,
-        token: u64,
-        result: Result<StoredValue, ReadError>,
-    ) {
-        // The array's read timeout is fixed, and the attach and each operation have their own.
-        if matches!(result, Err(ReadError::Unavailable(cause)) if !cause.is_lost()) {
-            let sector = SectorIndex(token as u32);
-            return self.commands.push_back((cache, ArrayCommand::ReadLabel { token, sector }));
-        }
-        // An unreadable label could hide the newest value of any sector, so it is never skipped.
-        if let Err(error) = self.add_line(cache, SectorIndex(token as u32), result) {
-            return self.fail_volume(error);
-        }
-        self.attach.unread_line_count -= 1;
-        self.attach.label_time = Some(self.now);
-        self.extend_migration_deadline();
-        self.read_next_label(cache);
-        match self.status {
-            VolumeStatus::Serving { .. } => self.open_homes(),
-            _ => self.finish_attach_if_complete(),
-        }
     }
 
     /// A migration has no caller that could repeat its reads, so its timeout only bounds the time without progress.
@@ -160,48 +112,12 @@ impl<C> VolumeState<C> {
     fn can_defer_labels(&self, cache: usize) -> bool {
         self.now >= self.attach.deadline
             && self.attach.condition.is_none()
-            && self.attach.label_time.is_some_and(|time| self.now < time + self.config.attach_timeout / 2)
+            && self
+                .attach
+                .labels
+                .label_time
+                .is_some_and(|time| self.now < time + self.config.attach_timeout / 2)
             && self.arrays[cache].unavailability.is_none()
-    }
-
-    fn add_line(
-        &mut self,
-        cache: usize,
-        line: SectorIndex,
-        result: Result<StoredValue, ReadError>,
-    ) -> Result<(), VolumeError> {
-        let stored = result.map_err(|error| self.convert_read_error(cache, line, error))?;
-        let (header, body) = match stored {
-            StoredValue::Written(plaintext) => (plaintext.header, Some(plaintext.body)),
-            StoredValue::Label(header) => (header, None),
-            StoredValue::Header(_) => unreachable!("an attach submits no ReadHeader"),
-            StoredValue::Unwritten | StoredValue::Discarded => {
-                self.lines.free_lines.push(line);
-                return Ok(());
-            }
-        };
-        let invalid_header =
-            Corruption::InvalidHeader { array: self.layout.get_array_name(cache), index: line.0 };
-        let (Header { sector, version, content, .. }, location) = decode_header(header, self.next_version)
-            .and_then(|header| {
-                self.layout.locate_sector(header.sector.into()).map(|location| (header, location))
-            })
-            .ok_or(VolumeError::Corrupt(invalid_header))?;
-        let key = self.sectors.pin_sector(sector, location);
-        if self.sectors[key].line.is_some() {
-            return Err(VolumeError::Corrupt(Corruption::DuplicateLine { sector: sector.into() }));
-        }
-        self.assign_line(key, line);
-        // The predecessor may have crashed before the home had the tombstone.
-        self.sectors[key].is_write_through = content.is_some();
-        self.attach.found_lines.push((version, key));
-        if let Some(content) =
-            content.or(body.map(SectorContent::Written)).filter(|content| *content != SectorContent::Lost)
-        {
-            self.set_loaded_value(key, SectorValue { version, content });
-        }
-        self.sectors.unpin(key);
-        Ok(())
     }
 
     /// An array that must attach before the volume serves, and has not.
@@ -210,7 +126,9 @@ impl<C> VolumeState<C> {
             None => self.find_unreachable_array(),
             Some(first) if !self.arrays[first].is_attached => Some(first),
             Some(first) if first != self.layout.cache_array() => self.find_unconfirmed_array(),
-            Some(first) if self.attach.unread_line_count > 0 && !self.can_defer_labels(first) => Some(first),
+            Some(first) if self.attach.labels.unread_line_count > 0 && !self.can_defer_labels(first) => {
+                Some(first)
+            }
             Some(_) => self.find_unconfirmed_array(),
         }
     }
@@ -225,25 +143,11 @@ impl<C> VolumeState<C> {
         }
     }
 
-    fn open_homes(&mut self) {
+    pub(super) fn open_homes(&mut self) {
         if self.is_ready() {
             self.queue_found_lines();
             for home in 0..self.layout.home_count() {
                 self.open_home(home);
-            }
-        }
-    }
-
-    /// Queues the lines for write-back and for the background load. The queue is fastest in ascending order.
-    fn queue_found_lines(&mut self) {
-        let mut lines = mem::take(&mut self.attach.found_lines);
-        lines.sort_unstable_by_key(|&(version, key)| {
-            u128::from(version.epoch) << 96 | u128::from(version.counter) << 32 | u128::from(key)
-        });
-        for (version, key) in lines {
-            self.queue_write_back(key, version);
-            if self.sectors[key].value.is_none() {
-                self.preload.add_line(self.sectors[key].sector);
             }
         }
     }

@@ -21,6 +21,10 @@ impl<T> Pool<T> {
         self.vacant_keys.extend((0..count).rev());
     }
 
+    pub fn get_capacity(&self) -> usize {
+        self.slots.capacity()
+    }
+
     pub fn len(&self) -> usize {
         self.slots.len() - self.vacant_keys.len()
     }

@@ -10,6 +10,7 @@ use super::pool::Pool;
 use super::prefetch::PREFETCH_DISTANCE;
 use super::read_cache::{ReadCache, Residency};
 use super::resident::ResidentValues;
+use super::table_job::Table;
 use super::write_back_queue::QueuePosition;
 use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue, VolumeConfig, VolumeLayout};
 use crate::{Cap, SectorIndex};
@@ -94,12 +95,17 @@ impl SectorTable {
         }
     }
 
-    /// Takes the page faults of an attach that finds `line_count` lines now. The table must be new.
-    pub fn populate(&mut self, line_count: u32) {
-        /// The index then takes no more memory than the entries.
-        const SECTORS_PER_LINE: usize = size_of::<SectorEntry>() / size_of::<EntryKey>();
-        self.entries.populate(line_count);
-        self.index.populate(line_count as usize * SECTORS_PER_LINE);
+    pub fn get_entry_capacity(&self) -> usize {
+        self.entries.get_capacity()
+    }
+
+    /// It has no effect while there is an entry.
+    pub fn replace_empty_table(&mut self, table: Table) {
+        match table {
+            _ if self.entries.len() > 0 => {}
+            Table::Entries(entries) => self.entries = entries,
+            Table::Index(index) => self.index = index,
+        }
     }
 
     /// A previous read cache must be empty. Resident values are forgotten: call `continue_wipe` until `is_wiped`.

@@ -21,7 +21,6 @@ impl<C> VolumeState<C> {
     pub fn new_standby(layout: VolumeLayout, config: VolumeConfig, now: Timestamp) -> Self {
         let mut state = Self::new(layout, VolumeConfig { may_fence_signer: false, ..config }, now);
         state.attach.standby = Some(Standby { next_inquiry_time: now, absent_since: None });
-        state.sectors.populate(state.layout.line_count());
         state
     }
 

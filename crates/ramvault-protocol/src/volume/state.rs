@@ -237,6 +237,7 @@ impl<C> VolumeState<C> {
             ArrayEvent::BulkRead { results, .. } => {
                 results.iter().any(|(_, result)| !matches!(result, Err(ReadError::Unavailable(_))))
             }
+            ArrayEvent::Labels { labels, .. } => !labels.contains(&crate::Label::Unknown),
             event => matches!(event, ArrayEvent::Attached { .. } | ArrayEvent::Acknowledged { .. }),
         };
         match event {
@@ -259,8 +260,9 @@ impl<C> VolumeState<C> {
             }
             // Nothing else is read until every label is.
             ArrayEvent::Read { token, result } if !self.is_ready() => {
-                self.handle_label_read(array, token, result);
+                self.handle_label_read(token, result);
             }
+            ArrayEvent::Labels { first_sector, labels } => self.handle_labels(first_sector, &labels),
             ArrayEvent::Read { token, result } => self.handle_read_result(array, token, result),
             ArrayEvent::BulkRead { token, results } => self.handle_bulk_results(token, results),
             ArrayEvent::Members(members) => self.handle_members(array, members),

@@ -142,6 +142,7 @@ impl ArrayWriter {
                 self.announce_export(slot);
             }
             self.restart_reads();
+            self.scan.restart_ranges();
             self.raise_commit(self.record.start);
             self.log.restore_parts();
         }
@@ -177,6 +178,7 @@ impl ArrayWriter {
         self.state = State::Fenced;
         self.log = Default::default();
         self.reads = Default::default();
+        self.scan = Default::default();
         self.waiters = Default::default();
         self.outbox.clear();
     }

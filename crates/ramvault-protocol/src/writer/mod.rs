@@ -6,6 +6,7 @@ mod commit;
 mod config;
 mod encoder;
 mod headers;
+mod label_scan;
 mod labels;
 mod lifecycle;
 mod link;
@@ -27,6 +28,7 @@ use rand_chacha::ChaCha20Rng;
 pub(crate) use self::config::DEFAULT_TAIL_LIMIT;
 pub use self::config::WriterConfig;
 pub use self::encoder::{EncodeJob, EncodedEntry};
+pub use self::label_scan::LabelJob;
 use crate::backoff::find_earliest;
 use crate::message::Body;
 use crate::{
@@ -83,6 +85,7 @@ pub struct ArrayWriter {
     log: log::Log,
     waiters: commit::Waiters,
     reads: read::Reads,
+    scan: label_scan::Scan,
 
     last_stamp: u64,
     /// When a link next needs a message, as the last flush computed it.
@@ -130,6 +133,7 @@ impl ArrayWriter {
             log: log::Log::default(),
             waiters: commit::Waiters::default(),
             reads: read::Reads::default(),
+            scan: label_scan::Scan::default(),
             last_stamp: 0,
             send_deadline: None,
             outbox: VecDeque::new(),
@@ -205,6 +209,7 @@ impl ArrayWriter {
             ArrayCommand::Read { token, sector } | ArrayCommand::ReadLabel { token, sector } => {
                 self.queue_read(token, sector, read::ReadKind::Value)
             }
+            ArrayCommand::ScanLabels => self.start_label_scan(),
             ArrayCommand::ReadHeader { token, sector } => {
                 self.queue_read(token, sector, read::ReadKind::Header)
             }
@@ -242,6 +247,9 @@ impl ArrayWriter {
                     }
                     Body::FetchReply { request_id, shards, .. } => {
                         self.handle_read_reply(slot, request_id, shards)
+                    }
+                    Body::LabelScanReply { request_id, digest, labels, .. } => {
+                        self.handle_label_scan_reply(slot, request_id, digest, labels)
                     }
                     Body::Presence(presence) => {
                         self.availability.record_inquiry_answer(slot);
@@ -327,6 +335,7 @@ impl ArrayWriter {
             attach::State::Attached => {
                 self.update_spare_slots();
                 self.create_entries(encode);
+                self.drive_label_scan();
                 self.send_reads();
                 self.send_writes();
                 self.drive_lifecycle_change();
@@ -347,6 +356,7 @@ impl ArrayWriter {
             self.send_deadline,
             read_deadline,
             report_deadline,
+            self.scan.find_deadline(),
             self.lag.deadline,
             self.availability.deadline,
         ])
@@ -357,7 +367,7 @@ impl ArrayWriter {
     }
 
     pub fn poll_event(&mut self) -> Option<ArrayEvent> {
-        self.events.pop_front()
+        self.events.pop_front().or_else(|| self.poll_label_job().map(LabelJob::run))
     }
 
     fn is_attached(&self) -> bool {

@@ -221,6 +221,7 @@ fn start_label_reads(world: &mut World) -> usize {
 fn calls_wait_for_the_labels_that_an_attach_has_left_unread() {
     let config = VolumeConfig { max_open_line_reads: 1, ..VolumeConfig::default() };
     let mut world = World::new(64, 2, 16, config);
+    world.arrays[CACHE].can_scan_labels = false;
     let owner = world.attach_signer();
     world.commit_writes(owner, [5]);
     let signer = world.start_signer();

@@ -5,8 +5,8 @@ use std::mem;
 use std::sync::LazyLock;
 
 use ramvault_protocol::{
-    ArrayCommand, ArrayEvent, ArrayProbe, Epoch, MemberStates, Plaintext, ReadError, SlotSet, StoredValue,
-    Unavailability,
+    ArrayCommand, ArrayEvent, ArrayProbe, Epoch, Label, MemberStates, Plaintext, ReadError, SlotSet,
+    StoredValue, Unavailability,
 };
 
 /// An array of which no member answers.
@@ -21,6 +21,8 @@ pub struct ModelArray {
     pub owner_epoch: Epoch,
     /// What a probe reports.
     pub is_owner_connected: bool,
+    /// False as for members of release 0.3.0, so that each label needs a `ReadLabel`.
+    pub can_scan_labels: bool,
     pub cells: Vec<StoredValue>,
     /// Replaced values, which members may hold until a `WaitStable` finishes.
     pub superseded: Vec<Plaintext>,
@@ -51,6 +53,7 @@ impl Connection {
         match command {
             ArrayCommand::Read { .. }
             | ArrayCommand::ReadLabel { .. }
+            | ArrayCommand::ScanLabels
             | ArrayCommand::ReadHeader { .. }
             | ArrayCommand::ReadBulk { .. }
             | ArrayCommand::Confirm { .. } => self.unordered_commands.push(command),
@@ -67,6 +70,7 @@ impl ModelArray {
             is_owner_connected: false,
             cells,
             superseded: Vec::new(),
+            can_scan_labels: true,
             read_fault: None,
             body_fault: None,
             lost_bodies: BTreeSet::new(),
@@ -144,6 +148,18 @@ impl ModelArray {
             }
             ArrayCommand::ReadLabel { token, sector } => {
                 ArrayEvent::Read { token, result: self.read_cell(sector.0, true) }
+            }
+            ArrayCommand::ScanLabels => {
+                let scan_label = |index| match self.read_cell(index, true) {
+                    _ if !self.can_scan_labels => Label::Unknown,
+                    Ok(StoredValue::Label(header)) => Label::Written(header),
+                    Ok(_) => Label::Empty,
+                    Err(_) => Label::Unknown,
+                };
+                ArrayEvent::Labels {
+                    first_sector: 0,
+                    labels: (0..self.cells.len() as u32).map(scan_label).collect(),
+                }
             }
             ArrayCommand::ReadHeader { token, sector } => {
                 let has_enough_shards =

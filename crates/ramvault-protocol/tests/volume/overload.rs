@@ -14,6 +14,7 @@ use ramvault_protocol::{ArrayCommand, ArrayEvent};
 use crate::model::{Connection, ModelArray};
 
 const SECTOR_COUNT: u32 = 4_096;
+const LINE_COUNT: u32 = 64;
 const CACHE: usize = 4;
 const STEP: Duration = Duration::from_micros(250);
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -47,7 +48,7 @@ struct Load {
 
 impl Load {
     fn start(capacity_per_second: u32, round_trip: Duration) -> Self {
-        let layout = VolumeLayout::new(SECTOR_COUNT.into(), CACHE, 64, 8, [7; 16]).unwrap();
+        let layout = VolumeLayout::new(SECTOR_COUNT.into(), CACHE, LINE_COUNT, 8, [7; 16]).unwrap();
         let config = VolumeConfig {
             write_routing: WriteRouting::AlwaysDirect,
             read_cache_sectors: 0,
@@ -56,7 +57,11 @@ impl Load {
         };
         let mut load = Self {
             state: VolumeState::new(layout, config, Duration::ZERO),
-            arrays: (0..=CACHE).map(|_| (ModelArray::new(SECTOR_COUNT), Connection::default())).collect(),
+            arrays: [SECTOR_COUNT; CACHE]
+                .into_iter()
+                .chain([LINE_COUNT])
+                .map(|count| (ModelArray::new(count), Connection::default()))
+                .collect(),
             now: Duration::ZERO,
             service_time: Duration::from_secs(1) / capacity_per_second,
             round_trip,

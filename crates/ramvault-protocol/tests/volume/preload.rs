@@ -88,6 +88,7 @@ fn attach_times_out_only_while_no_line_arrives() {
     for (delay, is_serving) in [(7 * SECOND, true), (9 * SECOND, false)] {
         let config = VolumeConfig { max_open_line_reads: 1, ..VolumeConfig::default() };
         let mut world = World::new(256, 2, 16, config);
+        world.arrays[CACHE].can_scan_labels = false;
         let signer = world.start_signer();
         for round in 0..20 {
             (0..=CACHE).for_each(|array| _ = world.run_round_trip(signer, array));

@@ -62,6 +62,7 @@ impl Schedule {
         }
         let line_count = random.random_range(1..8);
         let mut world = World::new(random.random_range(2..8), random.random_range(1..4), line_count, config);
+        world.arrays.iter_mut().for_each(|array| array.can_scan_labels = seed.is_multiple_of(2));
         let live_signers = vec![world.start_signer()];
         Self {
             world,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
-    ArrayCommand, ArrayEvent, ArrayWriter, BodyBytes, EncodedEntry, Peer, Slot, Timestamp,
+    ArrayCommand, ArrayEvent, ArrayWriter, BodyBytes, EncodedEntry, LabelJob, Peer, Slot, Timestamp,
 };
 use ramvault_transport::{EndpointEvent, EndpointId, EndpointRef, Transport};
 
@@ -76,6 +76,11 @@ impl ArrayConnection {
     pub fn handle_encoded_entry(&mut self, entry: EncodedEntry) {
         self.writer.handle_encoded_entry(entry);
         self.deadline = Timestamp::ZERO;
+    }
+
+    /// `finish_receive` runs the jobs that this has not taken.
+    pub fn poll_label_job(&mut self) -> Option<LabelJob> {
+        self.writer.poll_label_job()
     }
 
     pub fn handle_event(&mut self, now: Timestamp, transport: &Transport, event: EndpointEvent) {

@@ -60,9 +60,17 @@ impl ArrayGroup {
     }
 
     pub fn receive(&mut self, now: Timestamp, reports: &mut Reports) {
+        self.receive_messages(now);
+        self.finish_receive(now, reports);
+    }
+
+    pub fn receive_messages(&mut self, now: Timestamp) {
         while let Some((id, event)) = self.transport.poll_event(now) {
             self.arrays[id.index()].handle_event(now, &self.transport, event);
         }
+    }
+
+    pub fn finish_receive(&mut self, now: Timestamp, reports: &mut Reports) {
         for array in self.arrays.iter_mut().filter(|array| array.deadline <= now) {
             array.finish_receive(now, &mut self.transport, reports);
         }

@@ -119,6 +119,9 @@ impl Arrays for Network {
                 ThreadOutput::Job(FinishedJob::Encode(entry)) => {
                     self.group.arrays[0].handle_encoded_entry(entry)
                 }
+                ThreadOutput::Job(FinishedJob::Labels(event)) => {
+                    reports.events.push((self.group.arrays[0].index, event))
+                }
                 ThreadOutput::Job(FinishedJob::Send(job)) => self.group.transport.finish_send_job(now, job),
                 ThreadOutput::Job(FinishedJob::SmallSend(job)) => {
                     self.dispatcher.record_finished_small_job();
@@ -129,7 +132,12 @@ impl Arrays for Network {
                 ThreadOutput::Panic(panic) => resume_unwind(panic),
             }
         }
-        self.group.receive(now, reports);
+        self.group.receive_messages(now);
+        if let Some((senders, cache)) = self.dispatcher.senders.as_ref().zip(self.group.arrays.first_mut()) {
+            std::iter::from_fn(|| cache.poll_label_job())
+                .for_each(|job| senders.submit_job(Job::Labels(job)));
+        }
+        self.group.finish_receive(now, reports);
     }
 
     fn queue_command(&mut self, now: Timestamp, array: usize, command: ArrayCommand) {

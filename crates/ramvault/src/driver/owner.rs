@@ -1,14 +1,15 @@
 //! The loop of the volume thread, and its inputs. `completion.rs` has its outputs.
 
 use std::mem;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use ramvault_protocol::volume::{VolumeState, VolumeStatus};
-use ramvault_protocol::{ArrayCommand, Timestamp};
+use ramvault_protocol::volume::{TableJob, VolumeState, VolumeStatus};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, Timestamp};
 use smallvec::SmallVec;
 
 use super::array::{ArrayLinks, Reports};
@@ -54,6 +55,8 @@ pub(super) struct Owner {
     pub ownership: OwnershipWatch,
     /// This thread's share of `Driver::admitted_count`.
     pub admitted_count: usize,
+    /// They are joined at the first label.
+    pub table_threads: Vec<JoinHandle<TableJob>>,
     /// Not empty once the volume is closing.
     close_senders: Vec<oneshot::Sender<()>>,
     /// Set once a closing volume has no open operation.
@@ -81,6 +84,7 @@ impl Owner {
             cutover: Cutover::default(),
             ownership: OwnershipWatch::default(),
             admitted_count: 0,
+            table_threads: Vec::new(),
             close_senders: Vec::new(),
             close_deadline: None,
             close_unrestored_count: 0,
@@ -163,6 +167,13 @@ impl Owner {
         self.deliveries.open_job_count -= mem::take(&mut reports.finished_delivery_count);
         for (array, links) in reports.links.drain(..) {
             self.links[array] = links;
+        }
+        if !self.table_threads.is_empty()
+            && reports.events.iter().any(|(_, event)| matches!(event, ArrayEvent::Labels { .. }))
+        {
+            for thread in self.table_threads.drain(..) {
+                self.volume.finish_table_job(thread.join().unwrap_or_else(|panic| resume_unwind(panic)));
+            }
         }
         let mut events = reports.events.drain(..);
         while events.len() > 0 {

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use ramvault_protocol::{EncodeJob, EncodedEntry};
+use ramvault_protocol::{ArrayEvent, EncodeJob, EncodedEntry, LabelJob};
 use ramvault_transport::SendJob;
 
 use super::delivery::Delivery;
@@ -21,6 +21,7 @@ const POLLING_DURATION: Duration = Duration::from_micros(200);
 
 pub(super) enum Job {
     Encode(EncodeJob),
+    Labels(LabelJob),
     Send(SendJob),
     /// It takes about as long as waking another thread. Only this job and `Wake` are not large.
     SmallSend(SendJob),
@@ -31,6 +32,7 @@ pub(super) enum Job {
 
 pub(super) enum FinishedJob {
     Encode(EncodedEntry),
+    Labels(ArrayEvent),
     Send(SendJob),
     SmallSend(SendJob),
     Deliver,
@@ -42,6 +44,7 @@ impl Job {
     fn run(self) -> FinishedJob {
         match self {
             Self::Encode(job) => FinishedJob::Encode(job.run()),
+            Self::Labels(job) => FinishedJob::Labels(job.run()),
             Self::Deliver(mut delivery) => {
                 delivery.run();
                 FinishedJob::Deliver

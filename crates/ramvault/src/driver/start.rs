@@ -2,11 +2,12 @@
 
 use std::io;
 use std::sync::Arc;
+use std::thread::Builder;
 use std::time::Duration;
 
 use futures_channel::oneshot;
 use ramvault_channel::{LocalNode, generate_random_bytes};
-use ramvault_protocol::volume::{VolumeConfig, VolumeLayout, VolumeState};
+use ramvault_protocol::volume::{TableJob, VolumeConfig, VolumeLayout, VolumeState};
 use ramvault_protocol::{ArrayWriter, Timestamp, WriterSetup};
 use ramvault_transport::{EndpointSetup, get_lane};
 
@@ -64,6 +65,11 @@ impl Driver {
         reserve_descriptors(socket_count + DESCRIPTORS_PER_THREAD * (home_thread_count + 1))?;
 
         let convert_error = |error: io::Error| Error::System(format!("cannot start an I/O thread: {error}"));
+        let sector_count = layout.capacity();
+        let config = options.create_volume_config(|| does_volume_fit(sector_count, addresses));
+        let volume = create_state(layout, config, Timestamp::ZERO);
+        let start_job = |job: TableJob| Builder::new().name("ramvault-table".into()).spawn(|| job.run());
+        let table_threads: io::Result<_> = volume.create_table_jobs().into_iter().map(start_job).collect();
         let node = Arc::new(LocalNode::client(&credential.credential_key));
         let mut volume_group = ArrayGroup::new(Arc::clone(&node)).map_err(convert_error)?;
         let home_groups = (0..home_thread_count).map(|_| ArrayGroup::new(Arc::clone(&node)));
@@ -109,21 +115,17 @@ impl Driver {
             network.start_home_thread(group).map_err(convert_error)?;
         }
 
-        let config = options.create_volume_config(|| does_volume_fit(layout.capacity(), addresses));
-        if config.keep_volume_in_memory && !options.keep_volume_in_memory {
-            watch_available_memory(layout.capacity(), &driver.is_memory_short).map_err(convert_error)?;
+        if volume.get_config().keep_volume_in_memory && !options.keep_volume_in_memory {
+            watch_available_memory(sector_count, &driver.is_memory_short).map_err(convert_error)?;
         }
-        let volume = create_state(layout, config, Timestamp::ZERO);
-        let (owner, attach_receiver) = Owner::new(Arc::clone(&driver), volume, polling_duration);
+        let (mut owner, attach_receiver) = Owner::new(Arc::clone(&driver), volume, polling_duration);
+        owner.table_threads = table_threads.map_err(convert_error)?;
         let cpus = options.tuning.volume_thread_cpus.clone();
         let run_thread = move || {
             set_thread_cpus(&cpus);
             owner.run(inputs, network);
         };
-        std::thread::Builder::new()
-            .name("ramvault-volume".into())
-            .spawn(run_thread)
-            .map_err(convert_error)?;
+        Builder::new().name("ramvault-volume".into()).spawn(run_thread).map_err(convert_error)?;
         Ok((driver, attach_receiver))
     }
 }

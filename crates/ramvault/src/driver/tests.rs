@@ -58,6 +58,10 @@ struct ModelArrays {
     thread: JoinHandle<()>,
 }
 
+fn create_empty_labels(line_count: usize) -> ArrayEvent {
+    ArrayEvent::Labels { first_sector: 0, labels: vec![ramvault_protocol::Label::Empty; line_count] }
+}
+
 impl ModelArrays {
     fn start(event: Arc<Event>, should_fail_on_write: bool) -> Self {
         let (event_sender, events) = create_mailbox(event.create_wake_function());
@@ -76,6 +80,7 @@ impl ModelArrays {
             ArrayCommand::Write { token, .. } => {
                 (!should_fail_on_write).then_some(ArrayEvent::Acknowledged { token })
             }
+            ArrayCommand::ScanLabels => Some(create_empty_labels(4)),
             ArrayCommand::Confirm { token } => Some(ArrayEvent::Confirmed { token }),
             other => panic!("the model has no answer to {other:?}"),
         };
@@ -378,6 +383,7 @@ impl Arrays for IterationCounter<'_> {
             ArrayCommand::Read { token, .. } | ArrayCommand::ReadLabel { token, .. } => {
                 ArrayEvent::Read { token, result: Ok(StoredValue::Unwritten) }
             }
+            ArrayCommand::ScanLabels => create_empty_labels(256),
             ArrayCommand::Confirm { token } => ArrayEvent::Confirmed { token },
             _ => return,
         };

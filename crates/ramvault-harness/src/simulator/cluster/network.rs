@@ -34,6 +34,8 @@ macro_rules! define_message_kinds {
                     Body::MajorityLevel { .. } => Self::Level,
                     Body::FetchSuspect(_) | Body::FetchHeaders(_) => Self::Fetch,
                     Body::FetchPeerLabels { .. } | Body::PeerLabels { .. } => Self::FetchLabels,
+                    Body::LabelScan(_) => Self::FetchLabels,
+                    Body::LabelScanReply { .. } => Self::FetchReply,
                     Body::RefillPending { .. } => Self::Status,
                     Body::GetServedRanges { .. } | Body::ServedRanges { .. } => Self::Status,
                     $(Body::$name { .. } => Self::$name),*

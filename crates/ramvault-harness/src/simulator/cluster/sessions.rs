@@ -12,6 +12,8 @@ pub(super) struct ScriptedSessions {
     closed_keys: Vec<NodeKey>,
     are_signers_disconnected: bool,
     sending_keys: Vec<NodeKey>,
+    /// For a writer: whether all members have seen its sessions close.
+    are_closed: bool,
 }
 
 /// The sessions of the member whose id is `earlier_nodes.len()`.
@@ -39,7 +41,7 @@ impl Sessions for SessionView<'_> {
         let link = (NodeId::from_key(key), NodeId(self.earlier_nodes.len()));
         let Some(peer) = self.find_peer(link.0) else { return false };
         if peer.get_slot().is_none() {
-            return !self.script.are_signers_disconnected;
+            return !self.script.are_signers_disconnected && !peer.sessions.are_closed;
         }
         let is_drained = |network: &Network| network.iter_pending().all(|sent| (sent.from, sent.to) != link);
         !self.script.closed_keys.contains(&key) && (peer.is_alive || !self.network.is_some_and(is_drained))
@@ -107,6 +109,11 @@ impl Cluster {
     /// Sets whether the member has a session with its owner, which the host can close at will.
     pub fn set_owner_connected(&mut self, id: NodeId, is_connected: bool) {
         self.nodes[id.0].sessions.are_signers_disconnected = !is_connected;
+    }
+
+    /// Otherwise the sessions of a dead writer stay open, like those of a hung one.
+    pub fn close_writer_sessions(&mut self, writer: NodeId) {
+        self.nodes[writer.0].sessions.are_closed = true;
     }
 
     /// Closes the sessions of `id` with its record's members of `slots`. The caller must deliver none of their

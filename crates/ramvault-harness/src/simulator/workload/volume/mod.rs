@@ -4,6 +4,7 @@ mod completion;
 mod history;
 mod lost_sectors;
 mod signer;
+mod standby;
 mod update_many;
 
 use std::time::Duration;
@@ -12,7 +13,7 @@ use ramvault_protocol::volume::{
     Operation, SectorContent, SectorValue, SectorWrite, UpdateDecision, VolumeConfig, VolumeLayout,
     VolumeVersion,
 };
-use ramvault_protocol::{ArrayEvent, StoredValue, Timestamp};
+use ramvault_protocol::{ArrayEvent, Label, StoredValue, Timestamp};
 
 use self::history::{VolumeHistory, Wallet};
 use self::signer::{OpenUpdate, Request, Signer, Start};
@@ -41,6 +42,8 @@ pub(in crate::simulator) struct VolumeWorkload {
     layout: VolumeLayout,
     config: VolumeConfig,
     signers: Vec<Signer>,
+    /// If set, some signers start as standbys, and the sessions of a stopped signer close.
+    has_standbys: bool,
     action_weights: [(Action, usize); 7],
     /// The sectors below this are accounts, whose balances sum to 0. The others take any write.
     account_count: u64,
@@ -90,6 +93,7 @@ impl VolumeWorkload {
             layout: layout.expect("the shape is valid"),
             config: shape.config.clone(),
             signers: Vec::new(),
+            has_standbys: seed.is_multiple_of(4),
             action_weights: base_weights
                 .map(|(action, weight)| (action, weight * random.choose(&[0, 1, 1, 3]))),
             account_count: random.choose(&[0, 2, shape.capacity - 1]),
@@ -267,11 +271,15 @@ impl VolumeWorkload {
     fn stop_signer(&mut self, cluster: &mut Cluster, index: usize) {
         let signer = self.signers.remove(index);
         signer.writers.iter().for_each(|&writer| cluster.kill(writer));
+        if self.has_standbys {
+            signer.writers.iter().for_each(|&writer| cluster.close_writer_sessions(writer));
+        }
         self.count_paths(&signer);
     }
 
     fn count_paths(&mut self, signer: &Signer) {
         let counters = signer.volume.get_counters();
+        self.coverage.add("takeovers", (signer.is_standby && signer.epoch > Some(1)).into());
         self.coverage.add("cache_writes", counters.cache_write_count);
         self.coverage.add("direct_writes", counters.direct_write_count);
         self.coverage.add("write_backs", counters.write_back_count);
@@ -284,7 +292,9 @@ impl VolumeWorkload {
 
 impl Workload for VolumeWorkload {
     fn start_signer(&mut self, cluster: &mut Cluster) {
-        self.signers.push(Signer::start(cluster, &self.layout, &self.config));
+        let is_standby = self.has_standbys && self.random.draw_bool(0.7);
+        let start = if is_standby { Signer::start_standby } else { Signer::start };
+        self.signers.push(start(cluster, &self.layout, &self.config));
         self.drain_signer(cluster, self.signers.len() - 1);
     }
 
@@ -314,6 +324,8 @@ impl Workload for VolumeWorkload {
                 let is_label = matches!(event, ArrayEvent::Read { result: Ok(StoredValue::Label(_)), .. });
                 self.coverage.add("labels", is_label.into());
                 self.coverage.add("bulk_reads", matches!(event, ArrayEvent::BulkRead { .. }).into());
+                let is_scanned = matches!(&event, ArrayEvent::Labels { labels, .. } if labels.iter().any(|label| matches!(label, Label::Written(_))));
+                self.coverage.add("scanned_labels", is_scanned.into());
                 signer.volume.handle_event(signer.get_time(cluster), cluster.get_array(writer), event);
                 self.drain_signer(cluster, index);
             }
@@ -334,6 +346,7 @@ impl Workload for VolumeWorkload {
     fn advance_final_check(&mut self, cluster: &mut Cluster, redundancy: Redundancy) -> Option<&'static str> {
         self.redundancy = redundancy;
         self.final_start_time.get_or_insert(cluster.get_time());
+        self.stop_waiting_standbys(cluster);
         for index in 0..self.signers.len() {
             self.finish_updates(cluster, index, 1.0);
             self.drain_signer(cluster, index);
@@ -420,6 +433,7 @@ impl Workload for VolumeWorkload {
             "erasures",
             "labels",
             "bulk_reads",
+            "scanned_labels",
             "kept_inputs",
             "corrupt_sectors",
         ] {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ramvault_protocol::volume::{
     OperationId, SectorValue, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus, VolumeVersion,
 };
-use ramvault_protocol::{Epoch, Timestamp};
+use ramvault_protocol::{ArrayCommand, Epoch, Timestamp};
 
 use super::history::Floors;
 use crate::simulator::{Cluster, NodeId};
@@ -61,6 +61,7 @@ pub(super) struct Signer {
     pub writers: Vec<NodeId>,
     /// Set once the volume serves.
     pub epoch: Option<Epoch>,
+    pub is_standby: bool,
     pub updates: Vec<OpenUpdate>,
     /// The sector and the version of each write that this signer has acknowledged.
     pub acknowledged_writes: Vec<(u64, VolumeVersion)>,
@@ -74,6 +75,7 @@ impl Signer {
             volume: VolumeState::new(layout.clone(), config.clone(), cluster.get_time()),
             writers: (0..layout.array_count()).map(|array| cluster.start_writer(array)).collect(),
             epoch: None,
+            is_standby: false,
             updates: Vec::new(),
             acknowledged_writes: Vec::new(),
             clock_offset: Duration::ZERO,
@@ -110,6 +112,9 @@ impl Signer {
             self.epoch = Some(*epoch);
         }
         while let Some((array, command)) = self.volume.poll_command() {
+            if let (true, ArrayCommand::AttachFirst { min_epoch }) = (self.is_standby, &command) {
+                Self::check_takeover(cluster, array, *min_epoch);
+            }
             cluster.submit(self.writers[array], command);
         }
     }
