@@ -44,9 +44,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Host {{ $labels.instance }} does not answer."
-      # Every other rule of a volume is silent without its series. After `down`, this one ends within an hour.
+      # Every other rule of a volume is silent without its series. After `down` of the last volume, this one ends
+      # within an hour.
       - alert: RamvaultVolumeMissing
-        expr: count by (volume) (last_over_time(ramvault_array_slots[1h])) unless count by (volume) (ramvault_array_slots)
+        expr: >-
+          count by (volume) (last_over_time(ramvault_array_slots[1h]))
+          unless count by (volume) (ramvault_array_slots)
+          unless max by (volume) (max_over_time(ramvault_volume_erased[1h])) == 1
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -67,8 +67,8 @@ impl AttachArguments {
                 .context("cannot attach");
         }
         let result = Volume::attach_if_unused(credential, &addresses, options).await;
-        let has_signer =
-            result.as_ref().is_err_and(Error::is_retryable) && cluster.get_status().is_signer_connected();
+        let has_signer = result.as_ref().is_err_and(Error::is_retryable)
+            && cluster.get_volume_status().is_ok_and(|status| status.is_signer_connected());
         result.context(if has_signer { SIGNER_CONNECTED } else { "cannot attach" })
     }
 
@@ -76,7 +76,7 @@ impl AttachArguments {
     pub fn check_signer(&self, cluster: &Cluster) -> anyhow::Result<()> {
         let start = Instant::now();
         loop {
-            let status = cluster.get_status();
+            let status = cluster.get_volume_status()?;
             if self.force {
                 return Ok(());
             }

@@ -76,6 +76,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
             "\n# voter   d damaged   r refilling   b blank, waiting to join   . unreachable".to_owned(),
         );
     }
+    lines.extend(format_volume_rows(status));
     lines.push(format!(
         "\n{:16} {:16} {:10} {:>10} {:>7}",
         "HOST", "DOMAIN", "VERSION", "GENERATION", "VOTERS"
@@ -119,6 +120,32 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     lines.extend(format_standby_warning(status));
     lines.extend(format_memory_warning(status));
     lines.join("\n") + "\n"
+}
+
+/// Returns nothing for a deployment with one volume, unless the hosts' logs number its arrays differently.
+fn format_volume_rows(status: &ClusterStatus) -> Vec<String> {
+    if status.volumes.iter().all(|volume| volume.arrays.start == 0) {
+        return Vec::new();
+    }
+    let header =
+        format!("\n{:16} {:11} {:>13}  {:10} ARRAYS IN LOGS", "VOLUME", "STATE", "SECTORS", "SIGNER");
+    let rows = status.volumes.iter().map(|volume| {
+        let signer = match volume.lifecycle {
+            Some(LifecycleState::Importing) => "importing",
+            Some(LifecycleState::Retired) => "retired",
+            _ if volume.is_signer_connected => "connected",
+            _ => "none",
+        };
+        let (sectors, arrays) = (HumanCount(volume.capacity).to_string(), &volume.arrays);
+        format!(
+            "{:16} {:11} {sectors:>13}  {signer:10} {} to {}",
+            volume.volume,
+            volume.state,
+            arrays.start,
+            arrays.end - 1
+        )
+    });
+    std::iter::once(header).chain(rows).collect()
 }
 
 fn format_spare_limit_warning(index: usize, array: &ArrayStatus) -> Option<String> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::num::{NonZeroU32, NonZeroUsize};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -11,7 +11,7 @@ use clap::value_parser;
 use ramvault::{Geometry, VolumeId};
 use ramvault_host::{
     Build, Cluster, ClusterDirectory, ClusterStatus, DEFAULT_ENCLAVE_LIMIT, Deployment, KeyKind,
-    StandbyPolicy, VolumeOptions, find_enclave_binary,
+    StandbyOptions, StandbyPolicy, VolumeOptions, find_enclave_binary,
 };
 use ramvault_protocol::volume::MAX_HOME_COUNT;
 use ramvault_protocol::{MemberConfig, RefillMode};
@@ -170,15 +170,16 @@ impl VolumeArguments {
 
     fn load_import_source(&self) -> anyhow::Result<Option<VolumeId>> {
         let Some(path) = &self.import_from else { return Ok(None) };
-        let layout = Cluster::open(path).context("invalid --import-from")?.get_layout();
+        let volume =
+            Cluster::open(path).and_then(|cluster| cluster.get_volume()).context("invalid --import-from")?;
         anyhow::ensure!(
-            self.sectors >= layout.capacity,
+            self.sectors >= volume.capacity,
             "--sectors is {}, expected at least the {} of the volume in {}",
             self.sectors,
-            layout.capacity,
+            volume.capacity,
             path.display()
         );
-        Ok(Some(VolumeId(layout.volume_id)))
+        Ok(Some(VolumeId(volume.id)))
     }
 
     fn load_build(&self, directory: &ClusterDirectory) -> anyhow::Result<Build> {
@@ -201,10 +202,31 @@ impl VolumeArguments {
         let deployment = Deployment::load(&directory.get_deployment_path())?;
         let (options, build) = (self.get_options(&deployment, standby_policy)?, self.load_build(directory)?);
         let cluster = Cluster::create(directory, &options, &build, &create_step_reporter())?;
-        let status = cluster.get_status();
+        self.print_summary(&cluster, &options)
+    }
+
+    /// Like [`Self::create_volume`], on the hosts of the deployment in `source_path`.
+    pub fn add_volume(
+        &self,
+        directory: &ClusterDirectory,
+        source_path: &Path,
+        standby_options: StandbyOptions,
+    ) -> anyhow::Result<()> {
+        let deployment_path = ClusterDirectory::new(source_path).get_deployment_path();
+        let deployment = Deployment::load(&deployment_path).context("invalid --hosts-from")?;
+        let options = self.get_options(&deployment, StandbyPolicy::default())?;
+        let build = self.enclave.as_deref().map(Build::load).transpose()?;
+        let progress = &create_step_reporter();
+        let cluster =
+            Cluster::add_volume(directory, source_path, &options, standby_options, build.as_ref(), progress)?;
+        self.print_summary(&cluster, &options)
+    }
+
+    fn print_summary(&self, cluster: &Cluster, options: &VolumeOptions) -> anyhow::Result<()> {
+        let status = cluster.get_volume_status()?;
         println!("{}", crate::status_view::format_summary(&status));
         crate::status_view::print_standbys(&status);
-        let spare_limit = cluster.get_layout().arrays[0].member_config.spare_limit;
+        let spare_limit = cluster.get_volume_layout()?.arrays[0].member_config.spare_limit;
         if let Some(limit) = spare_limit.filter(|_| self.spare_limit.is_none()) {
             eprintln!(
                 "note: the spare limit is {limit}, because the hosts lack the memory for a spare per sector"

@@ -1,5 +1,7 @@
 //! The files of a cluster directory. `docs/reference.md` says which machine needs which.
 
+mod volume_file;
+
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -8,6 +10,7 @@ use anyhow::{Context, Result};
 use ramvault::Credential;
 use ramvault_protocol::ArrayId;
 
+pub(crate) use self::volume_file::{VolumeFile, VolumeSelection};
 use crate::Layout;
 use crate::files::remove_path;
 
@@ -96,7 +99,7 @@ impl ClusterDirectory {
         Some(Credential::load(self.get_credential_path()).ok()?.homes().first()?.compute_id())
     }
 
-    /// Removes the operator's files of a volume that no longer exists. Keys and logs stay. Nothing can restore
+    /// Removes the operator's files of a volume that no longer exists. Keys, logs and `volume.json` stay. Nothing can restore
     /// a credential, so any but that of `erased_id` is renamed to `credential.old.N`.
     pub(crate) fn remove_volume_files(&self, erased_id: Option<ArrayId>) -> Result<()> {
         let credential_path = self.get_credential_path();
@@ -109,7 +112,6 @@ impl ClusterDirectory {
                 format!("cannot rename {} to {}", credential_path.display(), old_path.display())
             })?;
         }
-        self.remove_executables()?;
         self.list_volume_paths()?.iter().try_for_each(|path| remove_path(path))
     }
 

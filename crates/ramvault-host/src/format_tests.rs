@@ -76,7 +76,12 @@ fn a_cache_array_with_spares_and_a_missing_one_are_refused() {
     assert_refusal(&directory, "has no cache array");
     // Without `hosts.toml`, a failure of this test contacts no daemon.
     std::fs::remove_file(directory.get_deployment_path()).unwrap();
-    assert!(Cluster::erase(&directory, true).unwrap_err().to_string().contains("migrate"));
+    assert!(
+        Cluster::erase(&directory, &crate::EraseScope::DirectoryVolume, true)
+            .unwrap_err()
+            .to_string()
+            .contains("migrate")
+    );
     assert!(directory.get_credential_path().exists());
 }
 

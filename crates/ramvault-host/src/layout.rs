@@ -5,14 +5,14 @@ mod encoding;
 mod groups;
 mod selection;
 mod standbys;
+mod volumes;
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 pub(crate) use change::LayoutChange;
-use ramvault::Addresses;
 use ramvault_channel::ReleaseCertificate;
 pub use ramvault_control::SlotId;
 use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemoryPlan, PrefillKind};
@@ -20,6 +20,7 @@ use ramvault_transport::Address;
 pub(crate) use selection::ReportedLayouts;
 use serde::{Deserialize, Serialize};
 pub use standbys::{StandbyLayout, StandbyPolicy};
+pub use volumes::VolumeEntry;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -38,10 +39,15 @@ impl fmt::Display for ArrayRole {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Layout {
-    /// The id of array 0.
+    /// The id of array 0. It names the deployment, also once that array's volume is erased.
     pub volume_id: ArrayId,
     pub generation: u64,
+    /// That of the only volume, or 0 with `volumes`. Release 0.3.0 refuses a layout without the field.
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub capacity: u64,
+    /// Empty until a second volume is added: see [`Layout::list_volumes`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) volumes: Vec<VolumeEntry>,
     pub arrays: Vec<ArrayLayout>,
     #[serde(default)]
     pub signer_cpus: crate::SignerCpus,
@@ -62,6 +68,10 @@ pub struct Layout {
     pub signature: Option<crate::ValueSignature>,
 }
 
+fn is_zero(value: &u64) -> bool {
+    *value == 0
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ArrayLayout {
     pub role: ArrayRole,
@@ -69,7 +79,7 @@ pub struct ArrayLayout {
     pub member_config: MemberConfig,
     /// How long a busy member polls its sockets before it sleeps.
     pub polling_us: u64,
-    /// Indexed by slot.
+    /// Indexed by slot. Empty once its volume is erased.
     pub members: Vec<MemberLayout>,
     /// In the order of their use.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -117,17 +127,17 @@ impl ArrayLayout {
 }
 
 impl Layout {
-    /// Returns whether the hosts that `is_included` accepts have more than half of array 0's slots: by this layout,
+    /// Returns whether the hosts that `is_included` accepts have most slots of the first array: by this layout,
     /// or because they run one of `members`. A drain is recorded by such hosts, and ruled out by such hosts.
     pub(crate) fn has_drain_quorum<'a>(
         &self,
         members: impl IntoIterator<Item = &'a crate::SlotStatus>,
         is_included: impl Fn(&str) -> bool,
     ) -> bool {
-        let voters = members.into_iter().filter(|member| member.array == 0 && member.is_voter());
+        let (index, ArrayLayout { members: planned, .. }) = self.get_first_array();
+        let voters = members.into_iter().filter(|member| member.array == index && member.is_voter());
         let voter_slots =
             Vec::from_iter(voters.filter(|member| is_included(&member.host)).map(|member| member.slot));
-        let planned = &self.arrays[0].members;
         let included = (0..)
             .zip(planned)
             .filter(|(slot, member)| is_included(&member.host) || voter_slots.contains(slot));
@@ -147,15 +157,6 @@ impl Layout {
     /// Returns the advertised IP address of the host's members and standbys, if it has any.
     pub(crate) fn find_host_ip(&self, host_name: &str) -> Option<IpAddr> {
         self.iter_host_addresses(host_name).next().map(|address| address.ip())
-    }
-
-    pub(crate) fn get_addresses(&self) -> Addresses {
-        let select_arrays =
-            |role| self.arrays.iter().filter(move |array| array.role == role).map(ArrayLayout::get_addresses);
-        Addresses {
-            cache: select_arrays(ArrayRole::Cache).next().unwrap_or_default(),
-            homes: select_arrays(ArrayRole::Home).collect(),
-        }
     }
 
     /// Returns how many further losses the array must survive once the slot's previous enclave has left.
@@ -201,11 +202,7 @@ impl Layout {
 
     /// Checks what indexing relies on.
     fn check_sizes(&self) -> Result<()> {
-        ensure!(!self.arrays.is_empty(), "the layout has no arrays");
-        for (index, array) in self.arrays.iter().enumerate() {
-            let (actual, expected) = (array.members.len(), array.genesis.geometry.slot_count());
-            ensure!(actual == expected, "array {index} lists {actual} members; expected {expected}");
-        }
+        self.check_volumes()?;
         self.standby_policy.validate()
     }
 }

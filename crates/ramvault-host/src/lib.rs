@@ -34,21 +34,23 @@ mod volume_identity;
 pub use affinity::{CpuAffinity, SignerCpus};
 pub use builds::{Build, find_enclave_binary};
 pub use cluster::{
-    ArrayRecovery, Cluster, ConversionOptions, DeadMember, MoveOptions, PlannedMove, Progress,
-    RebalanceOptions, RecoveryPlan, RotationReport, StandbyOptions, UpgradeOptions, VolumeOptions,
+    ArrayRecovery, Cluster, ConversionOptions, DeadMember, EraseScope, Erasure, MoveOptions, PlannedMove,
+    Progress, RebalanceOptions, RecoveryPlan, RotationReport, StandbyOptions, UpgradeOptions, VolumeOptions,
 };
 pub use control::ValueSignature;
 pub use deployment::{Deployment, HostConfig};
 pub use directory::ClusterDirectory;
 pub use host::Host;
 pub use keys::KeyKind;
-pub use layout::{ArrayLayout, ArrayRole, Layout, MemberLayout, SlotId, StandbyLayout, StandbyPolicy};
+pub use layout::{
+    ArrayLayout, ArrayRole, Layout, MemberLayout, SlotId, StandbyLayout, StandbyPolicy, VolumeEntry,
+};
 pub use local::{LOCAL_HOST_NAME, LocalCluster, LocalPreparation, prepare_local_directory};
 pub use logging::{close_log, initialize_logging};
 pub use placement::DEFAULT_ENCLAVE_LIMIT;
 pub use status::{
     ArrayState, ArrayStatus, ClusterStatus, HostStatus, LifecycleState, LifecycleStatus, MemberReport,
-    MemberState, SlotHosts, SlotStatus, StandbyStatus,
+    MemberState, SlotHosts, SlotStatus, StandbyStatus, VolumeStatus,
 };
 pub use supervisor::{
     AddressTranslator, HostedMember, LeaveCause, PendingLeave, SuccessorStatus, Supervisor,

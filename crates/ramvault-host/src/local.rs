@@ -79,6 +79,8 @@ pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<LocalPrep
         volume.iter().try_for_each(|volume| volume.check_no_member_answers().map(drop))?;
         // Nobody saw the volume erased, so its credential is renamed, not deleted.
         directory.remove_volume_files(None)?;
+        directory.remove_executables()?;
+        remove_path(&directory.get_volume_path())?;
         directory.remove_local_host_state()?;
         KeyKind::ALL.into_iter().try_for_each(|kind| directory.generate_key(kind).map(drop))?;
     }

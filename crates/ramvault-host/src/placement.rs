@@ -1,5 +1,6 @@
 //! Chooses a host for each enclave, so that the loss of one failure domain loses no array. It does no I/O.
 
+mod additions;
 mod conversion;
 mod groups;
 mod rebalance;
@@ -8,6 +9,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use additions::{AddedArrays, HostedGroup, plan_added_volume};
 pub(crate) use conversion::{ConversionStep, CurrentArray, choose_conversion_step, plan_conversion};
 pub use groups::DEFAULT_ENCLAVE_LIMIT;
 pub(crate) use groups::{ArrayShape, GroupingPolicy, VolumePlan, plan_volume};

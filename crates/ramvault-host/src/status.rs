@@ -8,6 +8,7 @@ mod lifecycle;
 mod slot_hosts;
 mod slow_members;
 mod standby;
+mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -18,15 +19,18 @@ use array::Observations;
 pub(crate) use collection::{OwnHost, STATUS_TIMEOUT, StatusSources};
 pub use lifecycle::{LifecycleState, LifecycleStatus};
 use ramvault_enclave::control::{EnclaveStatus, MemoryLock, PeerAnswer};
-use ramvault_protocol::{DomainId, Epoch, MemberStatus, Release, Role, VolumeId};
+use ramvault_protocol::{DomainId, Epoch, MemberStatus, Release, Role};
 use serde::{Deserialize, Serialize};
 pub(crate) use slot_hosts::Presence;
 pub use slot_hosts::SlotHosts;
 pub use standby::StandbyStatus;
+pub use volumes::VolumeStatus;
 
 use crate::control::HostReport;
 use crate::{ArrayRole, HostConfig, Layout, PendingLeave, SlotId, StandbyPolicy, SuccessorStatus};
 
+/// Describes a deployment, or one of its volumes. For a deployment, `volume` and `capacity` are its first volume's, and
+/// `arrays` includes the erased ones, which are healthy and have no members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
     /// The name by which the lifecycle of another volume refers to this one.
@@ -35,6 +39,9 @@ pub struct ClusterStatus {
     pub capacity: u64,
     #[serde(default)]
     pub standby_policy: StandbyPolicy,
+    /// All of the deployment that are not erased.
+    #[serde(default)]
+    pub volumes: Vec<VolumeStatus>,
     pub hosts: Vec<HostStatus>,
     pub arrays: Vec<ArrayStatus>,
 }
@@ -174,6 +181,8 @@ pub struct MemberReport {
     /// It has promised to take no more writes, so a newer record may exist.
     pub is_sealed: bool,
     pub is_memory_locked: bool,
+    /// Its enclave can take further members. Its host sets this.
+    pub has_shared_enclave: bool,
     pub segment: u64,
     pub epoch: Epoch,
     pub min_release: Release,
@@ -258,6 +267,7 @@ impl From<EnclaveStatus> for MemberReport {
             is_migration_source: member.is_migration_source,
             is_sealed: member.is_sealed,
             is_memory_locked: status.memory_lock == MemoryLock::Locked,
+            has_shared_enclave: false,
             segment: record.segment.0,
             epoch: record.get_epoch(),
             min_release: record.min_release,
@@ -437,10 +447,12 @@ impl ClusterStatus {
             let other_answers: Vec<_> = answers.values().filter(|answer| answer.array == index).collect();
             ArrayStatus { slot_hosts: SlotHosts::new(array, &status, &other_answers, &hosts), ..status }
         });
-        let arrays = arrays.collect();
+        let arrays = Vec::from_iter(arrays);
+        let volumes = volumes::list_volume_statuses(layout, &arrays);
         Self {
-            volume: VolumeId(layout.volume_id).to_string(),
-            capacity: layout.capacity,
+            volume: volumes[0].volume.clone(),
+            capacity: volumes[0].capacity,
+            volumes,
             standby_policy: layout.standby_policy,
             arrays,
             hosts,

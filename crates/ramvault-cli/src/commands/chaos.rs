@@ -128,7 +128,7 @@ fn check_existing_cluster(arguments: &Arguments) -> Result<ChaosReport> {
         AttachArguments { cluster: ClusterArguments { directory }, force: arguments.force };
     let cluster = attach_arguments.cluster.open()?;
     attach_arguments.check_signer(&cluster)?;
-    let sector_count = arguments.sectors.unwrap_or(cluster.get_layout().capacity);
+    let sector_count = arguments.sectors.unwrap_or(cluster.get_volume()?.capacity);
     run_with_progress(Target::Existing(&cluster), arguments, sector_count)
 }
 

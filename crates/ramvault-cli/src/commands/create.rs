@@ -1,5 +1,7 @@
 //! `ramvault create`.
 
+use std::path::PathBuf;
+
 use ramvault_host::StandbyPolicy;
 
 use super::assign_standbys::StandbyArguments;
@@ -11,6 +13,10 @@ pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
 
+    /// Add the volume to the daemons and enclaves that serve the one in DIR
+    #[arg(long, value_name = "DIR")]
+    hosts_from: Option<PathBuf>,
+
     #[command(flatten)]
     volume: VolumeArguments,
 
@@ -19,6 +25,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let standby_policy = arguments.standbys.get_options().apply_to(StandbyPolicy::default());
-    arguments.volume.create_volume(&arguments.cluster.get_directory(), standby_policy)
+    let (directory, standbys) = (arguments.cluster.get_directory(), arguments.standbys.get_options());
+    match &arguments.hosts_from {
+        Some(source_path) => arguments.volume.add_volume(&directory, source_path, standbys),
+        None => arguments.volume.create_volume(&directory, standbys.apply_to(StandbyPolicy::default())),
+    }
 }

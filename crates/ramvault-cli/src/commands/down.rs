@@ -3,10 +3,10 @@
 use std::io::IsTerminal;
 
 use anyhow::ensure;
-use ramvault_host::{Cluster, Deployment, LOCAL_HOST_NAME};
+use ramvault_host::{Cluster, Deployment, EraseScope, Erasure, LOCAL_HOST_NAME};
 
 use crate::arguments::ClusterArguments;
-use crate::output::confirm_action;
+use crate::output::{confirm_action, format_count};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,11 +20,20 @@ pub struct Arguments {
     /// Erase even if a signer may be connected, or a migration may be unfinished
     #[arg(long)]
     force: bool,
+
+    /// Erase this volume of the deployment, by its name in `status` [default: the directory's]
+    #[arg(long, value_name = "NAME")]
+    volume: Option<String>,
+
+    /// Erase every volume of the deployment
+    #[arg(long, conflicts_with = "volume", requires = "force")]
+    all: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let directory = arguments.cluster.get_directory();
     let (deployment_path, shown_path) = (directory.get_deployment_path(), directory.path().display());
+    directory.resolve_deployment_directory()?;
     ensure!(
         deployment_path.exists()
             || directory.is_host_running(LOCAL_HOST_NAME)?
@@ -32,13 +41,28 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         "{shown_path} has no cluster"
     );
     let is_local = !deployment_path.exists() || Deployment::load(&deployment_path)?.local;
+    let (scope, warning) = match arguments.volume {
+        Some(name) => (EraseScope::Volume(name.clone()), format!("this erases all data of volume {name}")),
+        None if arguments.all => {
+            (EraseScope::AllVolumes, format!("this erases every volume on the hosts of {shown_path}"))
+        }
+        None => (
+            EraseScope::DirectoryVolume,
+            format!("stopping the volume in {shown_path} erases all of its data"),
+        ),
+    };
     if !arguments.yes && (!is_local || std::io::stdin().is_terminal()) {
-        confirm_action(&format!("stopping the cluster in {shown_path} erases all of its data"))?;
+        confirm_action(&warning)?;
     }
     let _lock = is_local.then(|| directory.lock_local_cluster()).transpose()?;
-    match Cluster::erase(&directory, arguments.force)? {
-        true => println!("stopped; the volume is erased"),
-        false => println!("stopped; no volume was found"),
+    match Cluster::erase(&directory, &scope, arguments.force)? {
+        Erasure::Deployment => println!("stopped; the volume is erased"),
+        Erasure::Volume { remaining_count } => println!(
+            "the volume is erased; the hosts still serve {}, so keep hosts.toml and keys in {}",
+            format_count(remaining_count, "volume"),
+            directory.resolve_deployment_directory()?.path().display()
+        ),
+        Erasure::NoVolume => println!("stopped; no volume was found"),
     }
     Ok(())
 }

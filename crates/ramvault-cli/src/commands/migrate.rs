@@ -109,7 +109,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn list_states(cluster: &Cluster) -> Vec<Option<LifecycleState>> {
-    cluster.get_status().arrays.into_iter().map(|array| Some(array.lifecycle?.state)).collect()
+    let arrays = cluster.get_volume_status().map(|status| status.arrays);
+    arrays.map_or(vec![None], |arrays| arrays.into_iter().map(|array| Some(array.lifecycle?.state)).collect())
 }
 
 /// A complete migration attaches nothing, so the target's signer may be connected. This also refreshes the addresses.

@@ -63,8 +63,10 @@ fn print_plan(plan: &RecoveryPlan) {
     for (index, array) in &plan.arrays {
         let slots = Vec::from_iter(array.dead_members.iter().map(|member| member.slot));
         eprintln!(
-            "array {index} ({}) keeps {} voters, and gives up the members of slots {slots:?}",
-            array.role, array.voter_count
+            "array {} ({}) keeps {} voters, and gives up the members of slots {slots:?}",
+            index - plan.first_array,
+            array.role,
+            array.voter_count
         );
     }
     for (id, host) in &plan.targets {

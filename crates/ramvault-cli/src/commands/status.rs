@@ -34,7 +34,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = arguments.cluster.open()?;
     loop {
-        let status = cluster.get_status();
+        let status = cluster.get_volume_status()?;
         let has_reader = write_output(format_output(&status, &arguments)?.as_bytes())?;
         if !arguments.watch || !has_reader {
             status.check_releases()?;

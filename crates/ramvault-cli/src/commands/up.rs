@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use ramvault_harness::proxy::FaultRates;
-use ramvault_host::{Cluster, ClusterDirectory, LOCAL_HOST_NAME, prepare_local_directory};
+use ramvault_host::{Cluster, ClusterDirectory, EraseScope, LOCAL_HOST_NAME, prepare_local_directory};
 
 use crate::arguments::ClusterArguments;
 use crate::volume_arguments::VolumeArguments;
@@ -47,7 +47,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     start_host(&directory, preparation.address, arguments.hostile.as_deref())?;
     arguments.volume.create_volume(&directory, Default::default()).inspect_err(|_| {
         // The directory was empty under the lock, so this can erase only what this command has started.
-        if let Err(error) = Cluster::erase(&directory, true) {
+        if let Err(error) = Cluster::erase(&directory, &EraseScope::DirectoryVolume, true) {
             eprintln!("warning: cannot stop the host: {error:#}");
         }
     })

@@ -12,7 +12,9 @@ pub fn print_standbys(status: &ClusterStatus) {
 }
 
 pub(super) fn format_standby_summary(status: &ClusterStatus) -> Option<String> {
-    let counts = || status.arrays.iter().map(ArrayStatus::count_free_standbys);
+    let counts = || {
+        status.arrays.iter().filter(|array| !array.members.is_empty()).map(ArrayStatus::count_free_standbys)
+    };
     let (min_count, max_count) = (counts().min()?, counts().max()?);
     let range =
         if min_count == max_count { min_count.to_string() } else { format!("{min_count} to {max_count}") };

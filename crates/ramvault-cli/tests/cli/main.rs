@@ -31,4 +31,5 @@ mod supervision;
 mod support;
 mod up_and_down;
 mod upgrade;
+mod volumes;
 mod zones;

@@ -1,6 +1,6 @@
 //! Single-decree Paxos for each generation of the layout, with no I/O (journal/layout-agreement.md).
 //!
-//! Commands propose. The hosts of array 0 in the preceding generation accept, with one vote for each of its
+//! Commands propose. The hosts of the preceding generation's first array accept, with one vote for each of its
 //! slots. So the acceptors depend on no `hosts.toml`, and a failure domain has at most 3 of the 13 votes.
 
 #[cfg(test)]
@@ -96,7 +96,9 @@ impl Acceptor {
     /// With all answers it does so regardless, because no further vote can be found.
     pub fn recover_votes(&mut self, base: &Layout, own_name: &str, peers: &[(String, Self)]) {
         let intact_peers = peers.iter().filter(|(_, peer)| !peer.is_recovering);
-        let has_all_answers = base.arrays[0]
+        let has_all_answers = base
+            .get_first_array()
+            .1
             .members
             .iter()
             .all(|member| member.host == own_name || peers.iter().any(|(name, _)| *name == member.host));
@@ -116,11 +118,11 @@ impl Acceptor {
 }
 
 pub(crate) fn is_acceptor(base: &Layout, host_name: &str) -> bool {
-    base.arrays[0].members.iter().any(|member| member.host == host_name)
+    base.get_first_array().1.members.iter().any(|member| member.host == host_name)
 }
 
 pub(crate) fn is_majority<'a>(base: &Layout, host_names: impl Iterator<Item = &'a str>) -> bool {
-    let members = &base.arrays[0].members;
+    let members = &base.get_first_array().1.members;
     let count_votes = |name| members.iter().filter(|member| member.host == name).count();
     2 * host_names.map(count_votes).sum::<usize>() > members.len()
 }

@@ -7,8 +7,10 @@ use crate::Layout;
 use crate::files::save_json;
 
 impl HostSet {
+    /// Does nothing unless `layout` has the directory's volume.
     pub fn save_addresses(&self, layout: &Layout) -> Result<()> {
-        save_json(&self.directory.get_addresses_path(), &layout.get_addresses(), 0o644)
+        let Ok(volume) = self.select_volume(layout) else { return Ok(()) };
+        save_json(&self.directory.get_addresses_path(), &layout.get_addresses(&volume), 0o644)
     }
 
     /// Saves the addresses if their file is missing, unless `down` has deleted the layout too.

@@ -6,18 +6,27 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use anyhow::{Context, Result};
 
 use super::{HostSet, STATUS_TIMEOUT};
-use crate::Layout;
 use crate::control::{ChangeRequest, HostClient, LEASE_DURATION, Request, generate_random_id, query_hosts};
+use crate::{HostConfig, Layout};
 
 /// A claim survives several lost renewals.
 const RENEWALS_PER_LEASE: u32 = 5;
 
 impl HostSet {
-    /// Claims every host, and runs `task` with the claim's id. If that fails, its founders are stopped.
-    pub fn run_with_claim<T>(&self, task: impl FnOnce(u64) -> Result<T>) -> Result<T> {
-        let (creation_id, mut clients) = (generate_random_id(), self.create_clients(|_| true));
+    /// Claims the selected hosts, whose layouts have `base_generation`, and runs `task` with the claim's id. If that
+    /// fails, its founders are stopped.
+    pub fn run_with_claim<T>(
+        &self,
+        base_generation: Option<u64>,
+        is_selected: &dyn Fn(&HostConfig) -> bool,
+        task: impl FnOnce(u64) -> Result<T>,
+    ) -> Result<T> {
+        let (creation_id, mut clients) = (generate_random_id(), self.create_clients(is_selected));
         let claim_host = move |client: &HostClient| {
-            client.send_request::<()>(Request::Change(ChangeRequest::ClaimHost { creation_id }))
+            client.send_request::<()>(Request::Change(ChangeRequest::ClaimHost {
+                creation_id,
+                base_generation,
+            }))
         };
         // In one order, so that the loser fails at the first host and holds none that the winner needs.
         clients.sort_by(|left, right| left.host.name.cmp(&right.host.name));
@@ -37,15 +46,16 @@ impl HostSet {
                 result
             })
         });
-        // The first error is the one to report, and a claim that is not released expires.
-        result.inspect_err(|_| {
-            let request = ChangeRequest::ReleaseHost { creation_id };
-            self.run_on_hosts(
-                |_| true,
-                move |client| client.send_request::<()>(Request::Change(request.clone())),
-            )
-            .ok();
+        result.inspect_err(|_| self.release_claim(creation_id, is_selected))
+    }
+
+    /// A claim that is not released expires.
+    pub fn release_claim(&self, creation_id: u64, is_selected: &dyn Fn(&HostConfig) -> bool) {
+        let request = ChangeRequest::ReleaseHost { creation_id };
+        self.run_on_hosts(is_selected, move |client| {
+            client.send_request::<()>(Request::Change(request.clone()))
         })
+        .ok();
     }
 
     /// The volume exists once one host has the layout, because the others then take it from that host.

@@ -29,7 +29,11 @@ impl Cluster {
     pub(super) fn settle_layout(&self) -> Result<ClusterStatus> {
         let status = self.get_status();
         status.check_releases()?;
-        check_volume_exists(&status)?;
+        // A host without a layout takes the command's, which would start an erased volume again.
+        ensure!(
+            has_volume_on_hosts(&status),
+            "no host that answers has a layout or an enclave of this volume, so it may be erased; see `ramvault status`"
+        );
         self.check_unsigned_layout()?;
         match self.decide_layout(&self.get_layout(), None, &status)? {
             Some(_) => Ok(self.get_status()),
@@ -46,7 +50,8 @@ impl Cluster {
         let mut copies = self.hosts.query_verified_layouts(STATUS_TIMEOUT).0;
         copies.retain(|(_, copy)| copy.generation >= layout.generation);
         let is_consistent = |copy: &Layout| {
-            copy.is_newer_than(&layout) || (copy.has_same_volume(&layout) && copy.has_same_members(&layout))
+            copy.is_newer_than(&layout)
+                || (copy.has_same_deployment(&layout) && copy.has_same_members(&layout))
         };
         ensure!(
             copies.is_empty() || copies.iter().any(|(_, copy)| is_consistent(copy)),
@@ -72,9 +77,19 @@ impl Cluster {
         if let Some((base, status)) = self.release_standbys(base, &mut layout, status)? {
             return self.commit_layout(&base, layout, &status);
         }
+        self.claim_added_memory(base, &layout, status)?;
+        self.commit_generation(base, layout, status)
+    }
+
+    /// Like [`Self::commit_layout`], for a change that moves no member and adds no standby.
+    pub(super) fn commit_generation(
+        &self,
+        base: &Arc<Layout>,
+        mut layout: Layout,
+        status: &ClusterStatus,
+    ) -> Result<()> {
         // Another command's generation makes a host drop the ports that it had reserved for this one.
         layout.check_addresses().context(CONFLICT_MESSAGE)?;
-        self.claim_added_memory(base, &layout, status)?;
         layout.host_keys = self.hosts.collect_host_keys(&layout.host_keys);
         layout.generation += 1;
         let layout = Arc::new(layout);
@@ -145,7 +160,8 @@ impl Cluster {
                 BallotOutcome::NoMajority { .. } => {
                     errors.extend(status.hosts.iter().filter_map(|host| host.error.clone()));
                     bail!(
-                        "hosts with more than half of array 0's slots must agree to layout generation {}: {}",
+                        "hosts with more than half of array {}'s slots must agree to layout generation {}: {}",
+                        base.get_first_array().0,
                         base.generation + 1,
                         errors.join("; ")
                     );
@@ -207,16 +223,12 @@ impl Cluster {
     }
 }
 
-/// A host without a layout takes the command's, which would start an erased volume again.
-fn check_volume_exists(status: &ClusterStatus) -> Result<()> {
+/// Returns false if some hosts answer, and none of them has a layout or an enclave.
+pub(super) fn has_volume_on_hosts(status: &ClusterStatus) -> bool {
     let mut hosts = status.hosts.iter().filter(|host| host.error.is_none()).peekable();
-    ensure!(
-        hosts.peek().is_none()
-            || hosts.any(|host| host.layout_generation.is_some())
-            || status.iter_members().any(|member| member.pid.is_some()),
-        "no host that answers has a layout or an enclave of this volume, so it may be erased; see `ramvault status`"
-    );
-    Ok(())
+    hosts.peek().is_none()
+        || hosts.any(|host| host.layout_generation.is_some())
+        || status.iter_members().any(|member| member.pid.is_some())
 }
 
 /// The command's link carries up to two layouts for each host at once.

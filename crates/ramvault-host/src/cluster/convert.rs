@@ -72,6 +72,10 @@ impl Cluster {
         );
         let _lock = self.hosts.lock_directory()?;
         let (status, layout) = (self.settle_layout()?, self.get_layout());
+        ensure!(
+            !layout.has_added_volumes(),
+            "a volume was added to the deployment, and `convert` regroups only a deployment's first and only volume"
+        );
         self.check_member_hosts(&status)?;
         check_preconditions(&layout, &status)?;
         let plan = self.plan_groups(&layout, &status, options.members_per_enclave)?;

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use ramvault::{ArraySpec, Geometry, VolumeId, VolumeSpec};
+use anyhow::{Context, Result, anyhow, ensure};
+use ramvault::{ArraySpec, Credential, Geometry, VolumeId, VolumeSpec};
+use ramvault_channel::ReleaseCertificate;
 use ramvault_enclave::MAX_TABLE_BYTES;
 use ramvault_enclave::control::MAX_MEMBERS;
 use ramvault_protocol::{CellLayout, Genesis, MemberConfig, MemoryPlan};
@@ -17,12 +19,12 @@ use super::{
     Cluster, HostSet, MEMBER_OVERHEAD_BYTES, POLL_INTERVAL, Progress, create_candidate, save_layout,
 };
 use crate::affinity::CpuPlan;
-use crate::control::{Founder, HostClient, HostReport, Request};
+use crate::control::{Founder, FounderEnclave, HostClient, HostReport, Request};
 use crate::files::remove_path;
 use crate::machines::check_machines;
 use crate::placement::{ArrayShape, GroupingPolicy, PlacementError, VolumePlan, plan_volume};
 use crate::{
-    ArrayLayout, ArrayRole, Build, ClusterDirectory, HostStatus, KeyKind, Layout, MemberLayout, SlotId,
+    ArrayLayout, ArrayRole, Build, ClusterDirectory, HostConfig, HostStatus, KeyKind, Layout, MemberLayout,
     SlotStatus, StandbyPolicy,
 };
 
@@ -111,11 +113,71 @@ fn compute_member_bytes((geometry, sector_count): (Geometry, u32), config: &Memb
     MemoryPlan::new(geometry, sector_count, config).get_total_bytes() + MEMBER_OVERHEAD_BYTES
 }
 
-/// A plan, with the options for which it fits.
-struct Placement {
-    options: VolumeOptions,
-    shapes: Vec<ArrayShape>,
-    plan: VolumePlan,
+/// A plan, with the options for which it fits and the shapes of their arrays.
+type Placement<T> = (VolumeOptions, Vec<ArrayShape>, T);
+/// With its host.
+pub(super) type PlannedEnclave = (String, FounderEnclave);
+/// By array of the volume and by slot, each with its host.
+type Founders = Vec<Vec<(String, Founder)>>;
+
+/// Counts, by host, the enclaves that do not run yet.
+pub(super) fn count_new_enclaves(enclaves: &[PlannedEnclave]) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for (host, _) in enclaves.iter().filter(|(_, enclave)| enclave.address.is_none()) {
+        *counts.entry(host.clone()).or_default() += 1;
+    }
+    counts
+}
+
+pub(super) fn explain_placement_error(error: PlacementError) -> anyhow::Error {
+    match error {
+        PlacementError::TooManyEnclaves { enclave_count, .. } => anyhow!(
+            "the volume does not fit in {enclave_count} enclaves per host, each with {} GiB and {MAX_MEMBERS} \
+             members; add hosts, or lift the limit with --members-per-enclave",
+            MAX_TABLE_BYTES >> 30
+        ),
+        error => error.into(),
+    }
+}
+
+/// Returns the homes, and then the cache array.
+pub(super) fn create_arrays(
+    options: &VolumeOptions,
+    certificate: &ReleaseCertificate,
+    credential: &Credential,
+    founders: &Founders,
+    cpu_plan: Option<&CpuPlan>,
+) -> Vec<ArrayLayout> {
+    let homes = credential.homes().iter().map(|genesis| (ArrayRole::Home, genesis));
+    let arrays = homes.chain(credential.cache().map(|genesis| (ArrayRole::Cache, genesis)));
+    let default_polling_us = if cpu_plan.is_some() { SHARED_CPU_POLLING_US } else { 0 };
+    let create_array = |(array, (role, genesis)): (usize, (ArrayRole, &Genesis))| {
+        let members = founders[array].iter().map(|(host, founder)| MemberLayout {
+            host: host.clone(),
+            address: founder.address,
+            certificate: certificate.clone(),
+            cpu_affinity: cpu_plan.map(|plan| plan.get_affinity(founder.slot, genesis.geometry)),
+            leave_margin: None,
+            abandoned_join_segment: None,
+            join_margin: None,
+            prefill: None,
+        });
+        let (member_config, polling_us) = match role {
+            ArrayRole::Home => (options.member_config.clone(), 0),
+            ArrayRole::Cache => {
+                (options.get_cache_member_config(), options.cache_polling_us.unwrap_or(default_polling_us))
+            }
+        };
+        ArrayLayout {
+            role,
+            genesis: genesis.clone(),
+            member_config,
+            polling_us,
+            members: members.collect(),
+            standbys: Vec::new(),
+        }
+    };
+    arrays.enumerate().map(create_array).collect()
 }
 
 impl Cluster {
@@ -140,16 +202,17 @@ impl Cluster {
         directory.list_volume_paths()?.iter().try_for_each(|path| remove_path(path))?;
         options.standby_policy.validate()?;
         build.check_signer(&directory.load_public_key(KeyKind::Release)?)?;
-        let Placement { options, shapes, plan } = hosts.plan_placement(options)?;
-        let enclaves = plan.list_enclaves(&shapes);
-        let (mut host_bytes, mut enclave_counts) = (BTreeMap::new(), BTreeMap::new());
-        for (host, slots) in &enclaves {
+        let (options, shapes, plan) = hosts.plan_placement(options)?;
+        let policy = hosts.get_grouping_policy(options.members_per_enclave);
+        let (mut host_bytes, mut enclaves) = (BTreeMap::new(), Vec::new());
+        for (host, slots) in plan.list_enclaves(&shapes) {
             let enclave_bytes: u64 = slots.iter().map(|id| shapes[id.array].member_bytes).sum();
             *host_bytes.entry(host.clone()).or_default() += enclave_bytes;
-            *enclave_counts.entry(host.clone()).or_default() += 1;
+            let is_shared = policy.is_enclave_shared(slots.len());
+            enclaves.push((host, FounderEnclave { slots, address: None, is_shared }));
         }
-        let is_shared = hosts.get_grouping_policy(options.members_per_enclave).is_shared();
-        let (layout, creation_id) = hosts.run_with_claim(|creation_id| {
+        let (enclave_counts, is_shared) = (count_new_enclaves(&enclaves), policy.is_shared());
+        let (layout, creation_id) = hosts.run_with_claim(None, &|_| true, |creation_id| {
             hosts.check_reachability(&enclave_counts, &Default::default())?;
             directory.store_executable(build.executable())?;
             if options.import_source.is_some() {
@@ -161,7 +224,7 @@ impl Cluster {
             progress("uploading the build", 0, 1);
             hosts.distribute_build(build.certificate().measurement, |_| true)?;
             hosts.claim_memory(creation_id, &host_bytes)?;
-            let founders = hosts.start_founders(build, &enclaves, creation_id, progress)?;
+            let founders = hosts.start_founders(build.certificate(), &enclaves, creation_id, progress)?;
             let spare_addresses =
                 hosts.reserve_spare_addresses(|host| is_shared && enclave_counts.contains_key(&host.name))?;
             let layout =
@@ -171,16 +234,18 @@ impl Cluster {
         hosts.volume_id = Some(layout.volume_id);
         hosts.publish_first_layout(layout.clone(), creation_id)?;
         let cluster = Self::new(hosts, layout);
-        cluster.wait_for_voters(HEALTH_TIMEOUT, progress, |_| true)?;
-        cluster.wait_for_domains()?;
+        cluster.wait_for_new_arrays(0..shapes.len(), progress)?;
         cluster.refresh_standbys(Some(options.standby_policy), None)?;
         Ok(cluster)
     }
 
     /// The genesis has no domains, so the members add them by a seal. Until then the arrays enforce no limit.
-    fn wait_for_domains(&self) -> Result<()> {
+    pub(super) fn wait_for_new_arrays(&self, arrays: Range<usize>, progress: Progress) -> Result<()> {
+        self.wait_for_voters(HEALTH_TIMEOUT, progress, |id| arrays.contains(&id.array))?;
         let start = Instant::now();
-        let is_pending = |member: &&SlotStatus| member.report.has_domain_update || !member.has_answered();
+        let is_pending = |member: &&SlotStatus| {
+            arrays.contains(&member.array) && (member.report.has_domain_update || !member.has_answered())
+        };
         while !self.deployment().local
             && let Some(id) = self.get_status().iter_members().find(is_pending).map(SlotStatus::get_id)
         {
@@ -199,43 +264,41 @@ impl HostSet {
         GroupingPolicy { members_per_enclave, is_local: self.deployment.local }
     }
 
-    /// Lowers the `spare_limit` of `options`, if that is absent and the volume does not fit the hosts otherwise.
-    fn plan_placement(&self, options: &VolumeOptions) -> Result<Placement> {
+    /// Lowers the `spare_limit` of `options`, if that is absent and `plan_arrays` finds no room otherwise. The outer
+    /// error is that of invalid `options`.
+    pub(super) fn fit_volume<T>(
+        &self,
+        options: &VolumeOptions,
+        plan_arrays: impl Fn(&[ArrayShape]) -> Result<T, PlacementError>,
+    ) -> Result<Result<Placement<T>, PlacementError>> {
         let sizes = options.list_array_sizes()?;
-        let place_arrays = |available_bytes: &[u64], spare_limit| -> Result<Placement, PlacementError> {
+        let place_arrays = |spare_limit| {
             let mut options = options.clone();
             options.member_config.spare_limit = spare_limit;
-            let hosts = self.deployment.hosts.iter().zip(available_bytes);
-            let candidates = Vec::from_iter(hosts.map(|(host, &bytes)| create_candidate(host, bytes)));
             let shapes = Vec::from_iter(sizes.iter().map(|&(geometry, sector_count)| ArrayShape {
                 slot_count: geometry.slot_count(),
                 domain_limit: self.get_domain_limit(geometry),
                 member_bytes: compute_member_bytes((geometry, sector_count), &options.member_config),
             }));
-            let plan =
-                plan_volume(&shapes, &candidates, self.get_grouping_policy(options.members_per_enclave))?;
-            Ok(Placement { options, shapes, plan })
+            plan_arrays(&shapes).map(|plan| (options, shapes, plan))
         };
         let lower_limits = SPARE_DIVISORS.map(|divisor| Some(u64::from(sizes[0].1).div_ceil(divisor)));
-        let fit_volume = |available_bytes: &[u64]| -> Result<_> {
-            let mut result = place_arrays(available_bytes, options.member_config.spare_limit);
-            for spare_limit in
-                lower_limits.into_iter().filter(|_| options.member_config.spare_limit.is_none())
-            {
-                if let Err(PlacementError::OutOfMemory { .. } | PlacementError::TooManyEnclaves { .. }) =
-                    result
-                {
-                    result = place_arrays(available_bytes, spare_limit);
-                }
+        let mut result = place_arrays(options.member_config.spare_limit);
+        for spare_limit in lower_limits.into_iter().filter(|_| options.member_config.spare_limit.is_none()) {
+            if let Err(PlacementError::OutOfMemory { .. } | PlacementError::TooManyEnclaves { .. }) = result {
+                result = place_arrays(spare_limit);
             }
-            match result {
-                Err(PlacementError::TooManyEnclaves { enclave_count, .. }) => bail!(
-                    "the volume does not fit in {enclave_count} enclaves per host, each with {} GiB and {MAX_MEMBERS} \
-                     members; add hosts, or lift the limit with --members-per-enclave",
-                    MAX_TABLE_BYTES >> 30
-                ),
-                result => Ok(result?),
-            }
+        }
+        Ok(result)
+    }
+
+    fn plan_placement(&self, options: &VolumeOptions) -> Result<Placement<VolumePlan>> {
+        let fit_volume = |available_bytes: &[u64]| {
+            let hosts = self.deployment.hosts.iter().zip(available_bytes);
+            let candidates = Vec::from_iter(hosts.map(|(host, &bytes)| create_candidate(host, bytes)));
+            let policy = self.get_grouping_policy(options.members_per_enclave);
+            self.fit_volume(options, |shapes| plan_volume(shapes, &candidates, policy))?
+                .map_err(explain_placement_error)
         };
         // An impossible file is refused without needing any host to run.
         fit_volume(&vec![u64::MAX; self.deployment.hosts.len()])?;
@@ -251,15 +314,12 @@ impl HostSet {
         fit_volume(&Vec::from_iter(hosts.iter().map(|host| host.available_memory_bytes)))
     }
 
-    /// Saves the credential and the first layout.
-    fn found_volume(
+    pub(super) fn create_credential(
         &self,
         options: &VolumeOptions,
-        build: &Build,
-        founders: &[Vec<(String, Founder)>],
-        spare_addresses: BTreeMap<String, SocketAddr>,
-        enclave_limit: Option<usize>,
-    ) -> Result<Arc<Layout>> {
+        certificate: &ReleaseCertificate,
+        founders: &Founders,
+    ) -> Result<Credential> {
         let create_spec = |array: usize, geometry| ArraySpec {
             geometry,
             founders: founders[array]
@@ -271,98 +331,83 @@ impl HostSet {
             capacity: options.sector_count,
             platform_key: self.directory.load_public_key(KeyKind::Platform)?,
             release_key: self.directory.load_public_key(KeyKind::Release)?,
-            min_release: build.certificate().release,
+            min_release: certificate.release,
             homes: (0..options.array_count).map(|array| create_spec(array, options.geometry)).collect(),
             cache: create_spec(options.array_count, options.cache_geometry),
             cache_line_count: options.cache_line_count,
         };
-        let credential = match options.import_source {
+        Ok(match options.import_source {
             Some(source) => ramvault::create_migration_target(&spec, source)?,
             None => ramvault::create_volume(&spec)?,
-        };
+        })
+    }
 
-        let homes = credential.homes().iter().map(|genesis| (ArrayRole::Home, genesis));
-        let arrays = homes.chain(credential.cache().map(|genesis| (ArrayRole::Cache, genesis)));
+    /// Saves the credential and the first layout.
+    fn found_volume(
+        &self,
+        options: &VolumeOptions,
+        build: &Build,
+        founders: &Founders,
+        spare_addresses: BTreeMap<String, SocketAddr>,
+        enclave_limit: Option<usize>,
+    ) -> Result<Arc<Layout>> {
+        let credential = self.create_credential(options, build.certificate(), founders)?;
         let volume_id = credential.homes()[0].compute_id();
         let cpu_plan =
             CpuPlan::for_this_machine(options.cache_cpu_count, options.array_count, volume_id.0[0].into())
                 .filter(|_| self.deployment.local);
-        let default_polling_us = if cpu_plan.is_some() { SHARED_CPU_POLLING_US } else { 0 };
-        let create_array = |(array, (role, genesis)): (usize, (ArrayRole, &Genesis))| {
-            let members = founders[array].iter().map(|(host, founder)| MemberLayout {
-                host: host.clone(),
-                address: founder.address,
-                certificate: build.certificate().clone(),
-                cpu_affinity: cpu_plan.as_ref().map(|plan| plan.get_affinity(founder.slot, genesis.geometry)),
-                leave_margin: None,
-                abandoned_join_segment: None,
-                join_margin: None,
-                prefill: None,
-            });
-            let (member_config, polling_us) = match role {
-                ArrayRole::Home => (options.member_config.clone(), 0),
-                ArrayRole::Cache => (
-                    options.get_cache_member_config(),
-                    options.cache_polling_us.unwrap_or(default_polling_us),
-                ),
-            };
-            ArrayLayout {
-                role,
-                genesis: genesis.clone(),
-                member_config,
-                polling_us,
-                members: members.collect(),
-                standbys: Vec::new(),
-            }
-        };
         let mut layout = Layout {
             host_keys: self.collect_host_keys(&Default::default()),
             volume_id,
             generation: 1,
             signer_cpus: cpu_plan.as_ref().map(CpuPlan::get_signer_cpus).unwrap_or_default(),
             capacity: options.sector_count,
-            arrays: arrays.enumerate().map(create_array).collect(),
+            volumes: Vec::new(),
+            arrays: create_arrays(options, build.certificate(), &credential, founders, cpu_plan.as_ref()),
             standby_policy: StandbyPolicy::default(),
             spare_addresses,
             enclave_limit,
             signature: None,
         };
         self.keyring.sign_layout(&mut layout)?;
+        // An earlier volume may have left it.
+        self.selection.lock().file = None;
+        remove_path(&self.directory.get_volume_path())?;
         credential.save(self.directory.get_credential_path())?;
         save_layout(self, &layout)?;
         Ok(Arc::new(layout))
     }
 
-    /// Returns the founders by array and slot, each with its host.
-    fn start_founders(
+    pub(super) fn start_founders(
         &self,
-        build: &Build,
-        enclaves: &[(String, Vec<SlotId>)],
+        certificate: &ReleaseCertificate,
+        enclaves: &[PlannedEnclave],
         creation_id: u64,
         progress: Progress,
-    ) -> Result<Vec<Vec<(String, Founder)>>> {
+    ) -> Result<Founders> {
         let mut founders = BTreeMap::new();
         for (index, batch) in enclaves.chunks(FOUNDER_BATCH_SIZE).enumerate() {
             progress("starting enclaves", (index * FOUNDER_BATCH_SIZE) as u64, enclaves.len() as u64);
-            let (batch, certificate) = (batch.to_vec(), build.certificate().clone());
+            let has_enclave = |host: &HostConfig| batch.iter().any(|(name, _)| *name == host.name);
+            let (batch, certificate) = (batch.to_vec(), certificate.clone());
             let start_batch = move |client: &HostClient| {
                 let own = batch.iter().filter(|(host, _)| *host == client.host.name);
                 client.send_request::<Vec<Founder>>(Request::StartFounders {
-                    enclaves: own.map(|(_, slots)| slots.clone()).collect(),
+                    enclaves: own.map(|(_, enclave)| enclave.clone()).collect(),
                     certificate: certificate.clone(),
                     creation_id,
                 })
             };
-            let started = self.run_on_hosts(|_| true, start_batch)?.into_iter().flatten();
+            let started = self.run_on_hosts(has_enclave, start_batch)?.into_iter().flatten();
             founders.extend(started.map(|founder| (founder.slot, founder)));
         }
-        let hosts = enclaves.iter().flat_map(|(host, slots)| slots.iter().map(move |&id| (id, host)));
-        let mut arrays: Vec<Vec<_>> = Vec::new();
+        let hosts =
+            enclaves.iter().flat_map(|(host, enclave)| enclave.slots.iter().map(move |&id| (id, host)));
+        let mut arrays = BTreeMap::<_, Vec<_>>::new();
         for (id, host) in BTreeMap::from_iter(hosts) {
             let founder = founders.remove(&id).with_context(|| format!("no host started {id}"))?;
-            arrays.resize_with(id.array + 1, Vec::new);
-            arrays[id.array].push((host.clone(), founder));
+            arrays.entry(id.array).or_default().push((host.clone(), founder));
         }
-        Ok(arrays)
+        Ok(arrays.into_values().collect())
     }
 }

@@ -1,6 +1,7 @@
-//! Stops every enclave of a cluster, which erases its volume.
+//! Erases a volume. With the last one, every enclave of its cluster stops.
 
 mod migration_record;
+mod one_volume;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -15,18 +16,44 @@ use super::{Cluster, HostSet, load_layout};
 use crate::control::{Access, ChangeRequest, HostClient, HostReport, REQUEST_TIMEOUT, Request, query_hosts};
 use crate::supervisor::OrphanedEnclave;
 use crate::volume_identity::VolumeIdentity;
-use crate::{ArrayLayout, ClusterDirectory, Deployment, LOCAL_HOST_NAME, Layout};
+use crate::{ArrayLayout, ClusterDirectory, Deployment, LOCAL_HOST_NAME, Layout, VolumeEntry};
 
 const HOST_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What [`Cluster::erase`] erases in a deployment that has had several volumes.
+#[derive(Clone, Debug)]
+pub enum EraseScope {
+    DirectoryVolume,
+    /// The volume with this name in `status`.
+    Volume(String),
+    AllVolumes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Erasure {
+    NoVolume,
+    /// The hosts keep serving the other volumes.
+    Volume {
+        remaining_count: usize,
+    },
+    Deployment,
+}
 
 impl Cluster {
     /// Erases the volume, even a partly created one, and then removes its credential. Unless `is_forced`,
     /// it erases nothing while a signer may be connected or a migration unfinished.
     ///
     /// If a host does not answer, the others are still erased, and the files stay for another attempt.
-    /// Returns whether there was a volume. In a local cluster, hold [`ClusterDirectory::lock_local_cluster`].
-    pub fn erase(directory: &ClusterDirectory, is_forced: bool) -> Result<bool> {
+    /// In a local cluster, hold [`ClusterDirectory::lock_local_cluster`].
+    pub fn erase(directory: &ClusterDirectory, scope: &EraseScope, is_forced: bool) -> Result<Erasure> {
         directory.check_geometry(LOCAL_HOST_NAME)?;
+        if let Some(cluster) = Self::open_shared_deployment(directory)? {
+            return cluster.erase_in_deployment(scope, is_forced);
+        }
+        if let EraseScope::Volume(name) = scope {
+            let actual = Self::open(directory.path())?.get_volume()?.get_name();
+            ensure!(actual == *name, "the deployment has no volume {name}, but only {actual}");
+        }
         let path = directory.get_deployment_path();
         let layout = if path.exists() && !Deployment::load(&path)?.local {
             erase_on_hosts(directory, is_forced)?
@@ -34,7 +61,8 @@ impl Cluster {
             erase_local_cluster(directory, is_forced)?
         };
         directory.remove_volume_files(layout.as_ref().map(|layout| layout.volume_id))?;
-        Ok(layout.is_some())
+        directory.remove_executables()?;
+        Ok(if layout.is_some() { Erasure::Deployment } else { Erasure::NoVolume })
     }
 }
 
@@ -48,14 +76,7 @@ fn erase_local_cluster(directory: &ClusterDirectory, is_forced: bool) -> Result<
             directory.path().display()
         );
         layout = erase_on_hosts(directory, is_forced)?;
-        let start = Instant::now();
-        while directory.is_local_host_alive()? {
-            ensure!(
-                start.elapsed() < HOST_EXIT_TIMEOUT,
-                "the host did not exit within {HOST_EXIT_TIMEOUT:?}"
-            );
-            std::thread::sleep(Duration::from_millis(5));
-        }
+        wait_for_local_host_exit(directory)?;
     }
     let volume = directory.identify_local_volume(layout.as_deref());
     let enclaves = match &volume {
@@ -89,6 +110,24 @@ fn erase_local_cluster(directory: &ClusterDirectory, is_forced: bool) -> Result<
     Ok(layout)
 }
 
+fn wait_for_local_host_exit(directory: &ClusterDirectory) -> Result<()> {
+    let start = Instant::now();
+    while directory.is_local_host_alive()? {
+        ensure!(start.elapsed() < HOST_EXIT_TIMEOUT, "the host did not exit within {HOST_EXIT_TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    Ok(())
+}
+
+/// Ends what remains of a local cluster whose host, in `directory`, has erased the volumes of `layout` or is dead.
+fn stop_local_host(directory: &ClusterDirectory, layout: &Layout) -> Result<()> {
+    wait_for_local_host_exit(directory)?;
+    OrphanedEnclave::kill_all(
+        &directory.find_own_enclaves(&VolumeIdentity::from_layout(layout), Some(layout))?,
+    )?;
+    directory.remove_local_host_state()
+}
+
 /// Returns the layout of the erased volume.
 fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Option<Arc<Layout>>> {
     let mut hosts = HostSet::load(directory, None)?;
@@ -99,24 +138,21 @@ fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Optio
         return Ok(None);
     };
     hosts.volume_id = Some(layout.volume_id);
-    let volume = VolumeIdentity::from_layout(&layout);
+    let (volume, entry) = (VolumeIdentity::from_layout(&layout), layout.list_volumes().remove(0));
     let cluster = Cluster::new(hosts, Arc::new(layout));
     let max_epoch = if is_forced {
         // The newest layout names the hosts that must be erased.
         cluster.get_status();
         None
     } else {
-        Some(check_volume_is_unused(&cluster, &volume)?)
+        Some(check_volume_is_unused(&cluster, &entry)?)
     };
     let layout = cluster.get_layout();
-    let is_unlisted = |name: &&str| cluster.deployment().get_host(name).is_err();
-    let unlisted_hosts: BTreeSet<_> =
-        layout.arrays.iter().flat_map(ArrayLayout::iter_hosts).filter(is_unlisted).collect();
     ensure!(
-        is_forced || unlisted_hosts.is_empty(),
-        "hosts {unlisted_hosts:?} have slots or standbys but are not in hosts.toml; nothing was erased. List them, or pass \
-         --force to erase the other hosts"
+        !layout.has_added_volumes(),
+        "another volume was added meanwhile; nothing was erased. Run `down` again"
     );
+    let unlisted_hosts = check_unlisted_hosts(&cluster, is_forced)?;
     cluster.hosts.erase_hosts(volume.list_array_ids(), max_epoch)?;
     ensure!(
         unlisted_hosts.is_empty(),
@@ -130,18 +166,38 @@ fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Optio
     Ok(Some(layout))
 }
 
+/// Returns the hosts of the layout that `hosts.toml` omits. Only `is_forced` permits any.
+fn check_unlisted_hosts(cluster: &Cluster, is_forced: bool) -> Result<BTreeSet<String>> {
+    let layout = cluster.get_layout();
+    let is_unlisted = |name: &&str| cluster.deployment().get_host(name).is_err();
+    let unlisted_hosts: BTreeSet<_> = layout
+        .arrays
+        .iter()
+        .flat_map(ArrayLayout::iter_hosts)
+        .filter(is_unlisted)
+        .map(str::to_owned)
+        .collect();
+    ensure!(
+        is_forced || unlisted_hosts.is_empty(),
+        "hosts {unlisted_hosts:?} have slots or standbys but are not in hosts.toml; nothing was erased. List them, or pass \
+         --force to erase the other hosts"
+    );
+    Ok(unlisted_hosts)
+}
+
 /// Renames the credential if an enclave may still run at a silent address.
 fn confirm_erasure(volume: &VolumeIdentity, directory: &ClusterDirectory) -> Result<()> {
     if volume.check_no_member_answers()? { Ok(()) } else { directory.remove_volume_files(None) }
 }
 
 /// Returns the highest epoch, with which each host repeats the check for a signer at the moment at which it erases.
-fn check_volume_is_unused(cluster: &Cluster, volume: &VolumeIdentity) -> Result<Epoch> {
+fn check_volume_is_unused(cluster: &Cluster, entry: &VolumeEntry) -> Result<Epoch> {
+    let volume = &VolumeIdentity::from_layout(&cluster.get_layout().extract_volume(entry));
     let usage = Usage::wait_for_no_signer(volume, || {
         let status = cluster.get_status();
-        status.check_releases().map(|()| Usage::from_status(&status))
+        status.check_releases().map(|()| Usage::from_status(&status.extract_volume(entry)))
     })?;
-    usage.check_no_migration(volume, cluster.directory(), || cluster.probe_lifecycle())?;
+    usage.check_no_migration(volume, cluster.directory(), || cluster.probe_lifecycle(entry))?;
     Ok(usage.get_max_epoch())
 }
 
@@ -185,7 +241,7 @@ impl HostSet {
             if max_epoch.is_some() {
                 client.send_request::<()>(create_request(max_epoch))?;
             }
-            // Only `EraseVolume` ends a local host. A host without a layout needs the other.
+            // Only `EraseVolume` ends a local host of release 0.3.0. It names the first volume alone.
             let request = create_request(None);
             let result = client.send_request::<()>(Request::EraseVolume);
             result.or_else(|error| client.send_request(request).map_err(|_| error))

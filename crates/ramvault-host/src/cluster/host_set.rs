@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
 use ramvault::Geometry;
 use ramvault_channel::Measurement;
 use ramvault_protocol::ArrayId;
 
 use super::{STATUS_TIMEOUT, save_layout};
 use crate::control::{HostClient, Keyring, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::directory::{VolumeFile, VolumeSelection};
 use crate::files::try_lock_file;
 use crate::layout::ReportedLayouts;
 use crate::{ClusterDirectory, Deployment, HostConfig, Layout};
@@ -21,12 +23,25 @@ pub(super) struct HostSet {
     pub directory: ClusterDirectory,
     pub deployment: Deployment,
     pub keyring: Arc<Keyring>,
+    /// That of the layout.
     pub volume_id: Option<ArrayId>,
+    pub selection: Mutex<VolumeSelection>,
     /// The hosts that `create_clients` omits, each with the error of the request that it left unanswered.
     pub silent_hosts: BTreeMap<String, String>,
 }
 
 pub(crate) struct DirectoryLock(File);
+
+impl DirectoryLock {
+    /// Excludes other commands that change the layout from this directory, whose files they would share, or from one
+    /// that links to it.
+    pub fn acquire(directory: &ClusterDirectory) -> Result<Self> {
+        let path = directory.path().join("lock");
+        try_lock_file(&path)?
+            .map(Self)
+            .with_context(|| format!("another `create`, `move` or `upgrade` holds {}", path.display()))
+    }
+}
 
 impl Drop for DirectoryLock {
     /// A close alone keeps the lock while a child that another thread has forked holds the descriptor.
@@ -44,6 +59,7 @@ impl HostSet {
             deployment,
             keyring,
             volume_id,
+            selection: Mutex::new(directory.load_volume_selection()?),
             silent_hosts: BTreeMap::new(),
         })
     }
@@ -70,20 +86,22 @@ impl HostSet {
         query_hosts(self.create_clients(filter), REQUEST_TIMEOUT, task).into_iter().collect()
     }
 
-    /// Excludes other commands that change the layout from this directory, whose files they would share.
     pub fn lock_directory(&self) -> Result<DirectoryLock> {
-        let path = self.directory.path().join("lock");
-        try_lock_file(&path)?
-            .map(DirectoryLock)
-            .with_context(|| format!("another `create`, `move` or `upgrade` holds {}", path.display()))
+        DirectoryLock::acquire(&self.directory)
     }
 
-    /// Returns the hosts' newest layout, so that a volume outlives its operator's directory. It is that of the
-    /// credential's volume, if the directory has a credential.
+    pub fn save_volume_id(&self, volume_id: Option<ArrayId>) -> Result<()> {
+        self.selection.lock().file = Some(VolumeFile { volume_id });
+        self.directory.save_volume_id(volume_id)
+    }
+
+    /// Returns the hosts' newest layout, so that a volume outlives its operator's directory. It is one with the
+    /// volume that the directory names, if it names any.
     pub fn restore_layout(&self) -> Option<Arc<Layout>> {
-        let layouts = self.query_verified_layouts(STATUS_TIMEOUT);
-        let newest = match self.directory.find_credential_id() {
-            Some(volume_id) => layouts.find_newest(volume_id),
+        let (layouts, volume_id) =
+            (self.query_verified_layouts(STATUS_TIMEOUT), self.selection.lock().get_named_id());
+        let newest = match volume_id {
+            Some(volume_id) => layouts.find_deployment(volume_id),
             None => layouts.select_served_volume().or_else(|| layouts.select_volume(|_| true)),
         };
         // The files are a cache here, and a read-only directory must not fail `status`.
@@ -92,9 +110,13 @@ impl HostSet {
 
     /// Omits the hosts that are silent, or whose layout the current keys do not verify.
     pub fn query_verified_layouts(&self, timeout: Duration) -> ReportedLayouts {
-        let results = query_hosts(self.create_clients(|_| true), timeout, |client| {
+        self.query_newer_layouts(0, timeout)
+    }
+
+    pub fn query_newer_layouts(&self, known_generation: u64, timeout: Duration) -> ReportedLayouts {
+        let results = query_hosts(self.create_clients(|_| true), timeout, move |client| {
             let layout: Option<Arc<Layout>> =
-                client.send_request(Request::GetLayout { known_generation: 0, is_header_only: false })?;
+                client.send_request(Request::GetLayout { known_generation, is_header_only: false })?;
             let layout = layout.context("the host has no layout")?;
             layout.validate().and_then(|()| client.keyring.verify_layout(&layout))?;
             Ok((client.host.name.clone(), layout))

@@ -1,5 +1,6 @@
 //! The operator's side of a cluster. It works from any machine that has the cluster directory.
 
+mod add_volume;
 mod addresses;
 mod capacity;
 mod claim;
@@ -27,6 +28,7 @@ mod standbys;
 mod targets;
 mod unlisted_hosts;
 mod upgrade;
+mod volumes;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -36,9 +38,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 pub use convert::ConversionOptions;
 pub use create::VolumeOptions;
+pub use erase::{EraseScope, Erasure};
 use host_set::HostSet;
 use parking_lot::Mutex;
-use ramvault::{Addresses, Credential};
+use ramvault::Credential;
 pub use rebalance::RebalanceOptions;
 pub use recover::{ArrayRecovery, DeadMember, RecoveryPlan};
 pub use relocate::MoveOptions;
@@ -62,7 +65,7 @@ pub(crate) const MEMBER_OVERHEAD_BYTES: u64 = 4 << 20;
 /// Receives the name of the current step, and its completed and total counts.
 pub type Progress<'a> = &'a dyn Fn(&str, u64, u64);
 
-/// A cluster with a volume.
+/// A deployment with at least one volume. Its directory stands for one of them.
 pub struct Cluster {
     hosts: HostSet,
     layout: Mutex<Arc<Layout>>,
@@ -74,6 +77,7 @@ impl Cluster {
     /// Reads the cluster directory. It contacts the hosts only if the directory lacks the layout.
     pub fn open(directory: &Path) -> Result<Self> {
         let directory = ClusterDirectory::new(directory);
+        directory.resolve_deployment_directory()?;
         let layout = match load_layout(&directory)? {
             None if directory.get_deployment_path().exists() => {
                 HostSet::load(&directory, None)?.restore_layout()
@@ -104,20 +108,25 @@ impl Cluster {
         &self.hosts.deployment
     }
 
-    /// Returns the newest layout seen so far. [`Self::get_status`] refreshes it.
+    /// Returns the newest layout seen so far, with all volumes. [`Self::get_status`] refreshes it.
     pub fn get_layout(&self) -> Arc<Layout> {
         self.layout.lock().clone()
     }
 
-    pub fn get_addresses(&self) -> Addresses {
-        self.get_layout().get_addresses()
-    }
-
     pub fn load_credential(&self) -> Result<Credential> {
-        Ok(Credential::load(self.directory().get_credential_path())?)
+        let path = self.directory().get_credential_path();
+        let credential = Credential::load(&path)?;
+        // Volumes that share enclaves have the same addresses, so the wrong credential would find its own arrays.
+        let (actual, file) = (credential.compute_volume_id(), self.hosts.selection.lock().file);
+        ensure!(
+            file.is_none_or(|file| file.volume_id == Some(actual.0)),
+            "{} is the credential of volume {actual}, which volume.json does not name",
+            path.display()
+        );
+        Ok(credential)
     }
 
-    /// Asks every host. It never attaches, and reports whatever does not answer in time as unreachable.
+    /// Asks every host about all volumes. It never attaches, and reports whatever does not answer in time as unreachable.
     pub fn get_status(&self) -> ClusterStatus {
         let (previous, status) = (self.get_layout(), self.collect_status());
         // The directory's layout may predate a `trust-host`, and so have refused that host.

@@ -19,6 +19,8 @@ const PLAN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What [`Cluster::recover_arrays`] will do. The operator confirms it first.
 pub struct RecoveryPlan {
+    /// The deployment's index of the volume's array 0. The other fields use the deployment's indexes.
+    pub first_array: usize,
     pub arrays: BTreeMap<usize, ArrayRecovery>,
     /// The new host of each slot whose own host can start no enclave.
     pub targets: BTreeMap<SlotId, String>,
@@ -40,11 +42,15 @@ pub struct DeadMember {
 }
 
 impl Cluster {
-    /// Plans for `array`, or else for every array without a read quorum. It changes nothing.
+    /// Plans for `array` of the directory's volume, or else for each of its arrays without a read quorum. It changes
+    /// nothing.
     /// Also returns why each array that the plan omits cannot be recovered.
     pub fn plan_recovery(&self, array: Option<usize>) -> Result<(RecoveryPlan, Vec<String>)> {
         self.hosts.keyring.select_key(Access::Change)?;
-        let (start, array_count) = (Instant::now(), self.get_layout().arrays.len());
+        // A stale layout may lack the volume.
+        let arrays =
+            self.get_volume().or_else(|_| self.get_volume_status().and_then(|_| self.get_volume()))?.arrays;
+        let (start, first_array, array_count) = (Instant::now(), arrays.start, arrays.len());
         if let Some(index) = array {
             ensure!(
                 index < array_count,
@@ -60,9 +66,9 @@ impl Cluster {
                 (self.collect_slot_answers(&status)?, Layout::clone(&self.get_layout()));
             self.check_standby_hosts(&layout, &status)?;
             let (mut plan, mut refusals) =
-                (RecoveryPlan { arrays: BTreeMap::new(), targets: BTreeMap::new() }, Vec::new());
+                (RecoveryPlan { first_array, arrays: BTreeMap::new(), targets: BTreeMap::new() }, Vec::new());
             let mut timeout = PLAN_TIMEOUT;
-            for index in array.map_or(0..array_count, |index| index..index + 1) {
+            for index in array.map_or(arrays.clone(), |index| first_array + index..first_array + index + 1) {
                 if status.arrays[index].state <= ArrayState::Degraded {
                     continue;
                 }
@@ -78,7 +84,11 @@ impl Cluster {
                     plan.arrays.insert(index, recovery);
                     Ok(())
                 });
-                refusals.extend(result.err().map(|error| format!("cannot recover array {index}: {error:#}")));
+                refusals.extend(
+                    result
+                        .err()
+                        .map(|error| format!("cannot recover array {}: {error:#}", index - first_array)),
+                );
             }
             if refusals.is_empty() || start.elapsed() >= timeout {
                 return Ok((plan, refusals));
@@ -87,7 +97,7 @@ impl Cluster {
         }
     }
 
-    /// Returns the status in which every array of `plan` has a read quorum. Running it again continues.
+    /// Returns the volume's status in which every array of `plan` has a read quorum. Running it again continues.
     pub fn recover_arrays(
         &self,
         plan: &RecoveryPlan,
@@ -99,10 +109,13 @@ impl Cluster {
         loop {
             let status = self.get_status();
             let pending = Vec::from_iter(
-                plan.arrays.keys().filter(|&&index| status.arrays[index].state > ArrayState::Degraded),
+                plan.arrays
+                    .keys()
+                    .filter(|&&index| status.arrays[index].state > ArrayState::Degraded)
+                    .map(|index| index - plan.first_array),
             );
             if pending.is_empty() {
-                return Ok(status);
+                return Ok(status.extract_volume(&self.get_volume()?));
             }
             ensure!(
                 start.elapsed() < timeout,

@@ -143,6 +143,21 @@ impl Cluster {
             .context("the members are in place, but not their standbys; run `ramvault assign-standbys`")
     }
 
+    /// Returns `base` with only the standbys that a slot occupies or may occupy.
+    pub(super) fn remove_free_standbys(&self, base: &Layout, status: &ClusterStatus) -> Layout {
+        let (layout, _) =
+            self.plan_standbys(base, status, StandbyPolicy { count: 0, ..base.standby_policy }, None);
+        Layout { standby_policy: base.standby_policy, ..layout }
+    }
+
+    /// Returns what the hosts that answer and are not drained can take, beside the members and standbys of `layout`.
+    pub(super) fn describe_available_hosts(&self, layout: &Layout, status: &ClusterStatus) -> Vec<Candidate> {
+        let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
+        let groups = Group::list_all(layout, status);
+        let hosts = self.iter_available_hosts(status);
+        hosts.map(|host| describe_standby_host(host, &member_bytes, &groups, layout, status)).collect()
+    }
+
     /// Returns `base` with the standbys that must stay, and the arrays and host of each further one.
     fn plan_standbys(
         &self,
@@ -166,16 +181,9 @@ impl Cluster {
             layout.set_standbys(&group.arrays, standbys);
         }
         self.remove_excess_standbys(base, &mut layout, status);
-        let is_eligible = |host: &&HostConfig| {
-            is_reachable(status, &host.name)
-                && !is_drained(status, &host.name)
-                && Some(host.name.as_str()) != retired_host
-        };
-        let member_bytes = compute_member_bytes(&layout, MemoryPlan::get_total_bytes);
-        let groups = Group::list_all(&layout, status);
-        let create_candidate = |host| describe_standby_host(host, &member_bytes, &groups, &layout, status);
-        let candidates = self.deployment().hosts.iter().filter(is_eligible).map(create_candidate).collect();
-        let new_hosts = place_standbys(&layout, &groups, candidates);
+        let mut candidates = self.describe_available_hosts(&layout, status);
+        candidates.retain(|host| Some(host.name.as_str()) != retired_host);
+        let new_hosts = place_standbys(&layout, &Group::list_all(&layout, status), candidates);
         (layout, new_hosts)
     }
 

@@ -32,7 +32,7 @@ impl Cluster {
             status.arrays.iter().all(|array| array.state != ArrayState::Recoverable),
             "an array has too few voters; run `ramvault recover` first"
         );
-        build.check_signer(&layout.arrays[0].genesis.release_key)?;
+        build.check_signer(&layout.get_first_array().1.genesis.release_key)?;
         check_min_release(&status, release)?;
         for (id, member) in layout.iter_members() {
             let host = self.get_current_host(&layout, id);

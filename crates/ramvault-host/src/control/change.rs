@@ -18,8 +18,9 @@ pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(10);
 pub(crate) enum ChangeRequest {
     /// `Vote` on the generation after `base`, which a lagging host applies first.
     CastVote { base: Arc<Layout>, phase: Phase },
-    /// `()`: takes or renews the exclusive right to create a volume on this host.
-    ClaimHost { creation_id: u64 },
+    /// `()`: takes or renews the exclusive right to create a volume on this host, whose layout must have
+    /// `base_generation`.
+    ClaimHost { creation_id: u64, base_generation: Option<u64> },
     /// `()`: ends a failed creation, and stops its founders.
     ReleaseHost { creation_id: u64 },
     /// `()`: reserves a plan of `bytes` for this host until a layout has it, or fails if other volumes need that
@@ -47,15 +48,21 @@ pub(crate) enum ChangeRequest {
     Recover { orders: Vec<RecoverOrder> },
     /// `Vec<SocketAddr>`: up to `count` further addresses for standbys, which are kept until the next layout.
     ReserveStandbys { count: usize },
-    /// `()`: like `EraseVolume`, for a host without a layout whose enclaves all belong to these arrays.
+    /// `()`: like `EraseVolume`, for a host whose volumes or enclaves all belong to these arrays.
     EraseArrays {
         array_ids: Vec<ArrayId>,
         /// With it, the host refuses if a signer is connected, or has attached with a higher epoch.
         #[serde(default)]
         max_epoch: Option<Epoch>,
     },
-    /// `()`, once the host has saved that its volume is to be migrated. It then reports its members as a source.
+    /// `()`: wipes the members of one of several volumes. `max_epoch` is that of `EraseArrays`.
+    WipeArrays { array_ids: Vec<ArrayId>, max_epoch: Option<Epoch> },
+    /// `()`, once no member of these arrays runs.
+    ConfirmErasure { array_ids: Vec<ArrayId> },
+    /// `()`, once the host has saved that its first volume is to be migrated. It then reports its members as a source.
     RecordMigration,
+    /// `()`: like `RecordMigration`, for an added volume.
+    RecordVolumeMigration { id: ArrayId },
     /// `u64`: a random number that changes when the daemon restarts.
     GetInstanceId,
     /// `()`, after which the daemon executes its installed binary.

@@ -67,7 +67,12 @@ impl HostClient {
         mut finish: impl FnMut(ControlChannel) -> Result<T>,
     ) -> Result<T> {
         let access = request.get_access();
-        let envelope = Envelope { host_name: self.host.name.clone(), volume_id: self.volume_id, request };
+        let envelope = Envelope {
+            host_name: self.host.name.clone(),
+            volume_id: self.volume_id,
+            supports_volumes: true,
+            request,
+        };
         let mut exchange = || -> Result<T> {
             let (addresses, mut ticket_count) = (self.host.resolve_public_addresses()?, 0);
             loop {

@@ -39,7 +39,11 @@ pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
     pub host_name: String,
+    /// That of the layout, and so of the deployment.
     pub volume_id: Option<ArrayId>,
+    /// Release 0.3.0 omits it. It would take all arrays of a layout for one volume.
+    #[serde(default)]
+    pub supports_volumes: bool,
     pub request: Request,
 }
 
@@ -81,8 +85,8 @@ pub(crate) enum Request {
     InstallBuild,
     /// `()`, then the executable as a second message.
     GetBuild { measurement: Measurement },
-    /// `Vec<Founder>`: starts blank members for a new volume. Each entry of `enclaves` lists the slots of one enclave.
-    StartFounders { enclaves: Vec<Vec<SlotId>>, certificate: ReleaseCertificate, creation_id: u64 },
+    /// `Vec<Founder>`: starts blank members for a new volume.
+    StartFounders { enclaves: Vec<FounderEnclave>, certificate: ReleaseCertificate, creation_id: u64 },
     /// `SocketAddr`: where the slot will be advertised once a layout moves it here.
     ReserveSlot { slot: SlotId },
     /// `()`. The layout is decided, or is the first one of `creation_id`. The members that it replaces leave later.
@@ -167,6 +171,15 @@ impl Request {
 pub(crate) struct LayoutHeader {
     pub volume_id: ArrayId,
     pub generation: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FounderEnclave {
+    pub slots: Vec<SlotId>,
+    /// The advertised address of an enclave that already runs. Without it, the host starts one.
+    pub address: Option<SocketAddr>,
+    /// Whether it can take further members later.
+    pub is_shared: bool,
 }
 
 #[derive(Serialize, Deserialize)]

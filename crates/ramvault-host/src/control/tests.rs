@@ -148,8 +148,12 @@ fn the_status_key_and_a_hosts_keys_read_but_change_nothing() {
         // This skips the caller's own check of its key.
         let (address, server) = fixture.start_server();
         let connection = HostConnection::connect(address, LOCAL_HOST_NAME, keyring, false, TIMEOUT).unwrap();
-        let envelope =
-            Envelope { host_name: LOCAL_HOST_NAME.into(), volume_id: None, request: Request::EraseVolume };
+        let envelope = Envelope {
+            host_name: LOCAL_HOST_NAME.into(),
+            volume_id: None,
+            supports_volumes: true,
+            request: Request::EraseVolume,
+        };
         let _channel = connection.send_envelope(&envelope, keyring, Access::Read, TIMEOUT).unwrap();
         let result = server.join().unwrap();
         assert!(matches!(result, Err(ChannelError::Unauthorized { reason: "the key is read-only", .. })));

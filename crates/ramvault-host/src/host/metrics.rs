@@ -128,13 +128,27 @@ impl Collector for Snapshot {
         let samples = vec![(vec![], layout.generation as f64)];
         encode_family("host_layout_generation", Gauge, "Generation of the host's layout", samples)?;
 
+        let (volumes, live_volumes) = (layout.list_volumes(), layout.list_live_volumes());
+        let samples = volumes
+            .iter()
+            .map(|volume| (vec![("volume", format!("{:?}", volume.id))], volume.is_erased.into()));
+        encode_family("volume_erased", Gauge, "1 if `down` has removed the volume", samples.collect())?;
+        let find_volume = |array: usize| live_volumes.iter().find(|volume| volume.arrays.contains(&array));
         let label_array = |array: usize| {
-            let role = layout.arrays.get(array).map(|array| array.role.to_string()).unwrap_or_default();
-            vec![("volume", format!("{:?}", layout.volume_id)), ("array", array.to_string()), ("role", role)]
+            let volume = find_volume(array).expect("only arrays of the layout's volumes have samples");
+            let (index, role) = (array - volume.arrays.start, layout.arrays[array].role);
+            vec![
+                ("volume", format!("{:?}", volume.id)),
+                ("array", index.to_string()),
+                ("role", role.to_string()),
+            ]
         };
         let label_slot =
             |slot: &SlotStatus| [label_array(slot.array), vec![("slot", slot.slot.to_string())]].concat();
-        let geometries = || layout.arrays.iter().map(|array| array.genesis.geometry).enumerate();
+        let geometries = || {
+            let arrays = live_volumes.iter().flat_map(|volume| volume.arrays.clone());
+            arrays.map(|array| (array, layout.arrays[array].genesis.geometry))
+        };
         let samples =
             geometries().map(|(array, geometry)| (label_array(array), geometry.slot_count() as f64));
         encode_family("array_slots", Gauge, "Members of a healthy array", samples.collect())?;
@@ -155,9 +169,10 @@ impl Collector for Snapshot {
             let samples = self.slots.iter().map(|slot| (label_slot(slot), get_value(slot)));
             encode_family(name, metric_type, help, samples.collect())?;
         }
-        let samples = self.restart_counts.iter().map(|&(id, count)| {
-            ([label_array(id.array), vec![("slot", id.slot.to_string())]].concat(), count as f64)
-        });
+        let samples =
+            self.restart_counts.iter().filter(|(id, _)| layout.has_slot(*id)).map(|&(id, count)| {
+                ([label_array(id.array), vec![("slot", id.slot.to_string())]].concat(), count as f64)
+            });
         encode_family(
             "member_restarts_total",
             Counter,

@@ -40,7 +40,6 @@ use crate::files::{load_json, remove_path};
 use crate::probe::{CHECK_TIMEOUT, run_probes};
 use crate::status::OwnHost;
 use crate::system::set_nice_offset;
-use crate::volume_identity::VolumeIdentity;
 use crate::{ClusterDirectory, Deployment, HostConfig, Layout, Supervisor};
 
 pub(super) struct Service {
@@ -162,7 +161,10 @@ impl Service {
         if let Request::InstallBuild = envelope.request {
             upload = Some(channel.receive_stream(|source| self.directory.stage_executable(source))?);
         }
-        let is_erasure = matches!(envelope.request, Request::EraseVolume);
+        let is_erasure = matches!(
+            envelope.request,
+            Request::EraseVolume | Request::Change(ChangeRequest::EraseArrays { max_epoch: None, .. })
+        );
         let is_restart = matches!(envelope.request, Request::Change(ChangeRequest::Restart));
         let session_host = match &envelope.request {
             Request::OpenSession { host_name } => Some(host_name.clone()),
@@ -195,8 +197,8 @@ impl Service {
         upload: Option<Result<StagedExecutable>>,
         download: &mut Option<File>,
     ) -> Result<Value> {
-        let Envelope { host_name, volume_id, request } = envelope;
-        if let Request::Change(ChangeRequest::ClaimHost { creation_id }) = request
+        let Envelope { host_name, volume_id, supports_volumes, request } = envelope;
+        if let Request::Change(ChangeRequest::ClaimHost { creation_id, .. }) = request
             && self.renew_claim(creation_id)
         {
             return Ok(Value::Null);
@@ -218,6 +220,9 @@ impl Service {
                 | Request::Change(
                     ChangeRequest::ClaimMemory { .. } | ChangeRequest::GetVoterChallenges { .. }
                 )
+                | Request::Change(
+                    ChangeRequest::RecordVolumeMigration { .. } | ChangeRequest::ConfirmErasure { .. }
+                )
                 | Request::ProbeAddresses { .. }
         ) || request.is_rotation();
         let is_discovery =
@@ -231,6 +236,10 @@ impl Service {
         {
             bail!("the host serves another volume, {}", layout.volume_id);
         }
+        ensure!(
+            supports_volumes || layout.as_ref().is_none_or(|layout| !layout.has_added_volumes()),
+            "a volume was added to this deployment, so its commands and daemons need release 0.4.0 or later"
+        );
         let get_newer_layout = |generation| layout.clone().filter(|layout| layout.generation > generation);
         Ok(match request {
             Request::GetStatus { known_generation } => to_value(self.create_report(known_generation)),
@@ -301,7 +310,9 @@ impl Service {
             ChangeRequest::CastVote { base, phase } => return Ok(to_value(self.cast_vote(base, phase)?)?),
             ChangeRequest::RenewDrain { margins } => return Ok(self.renew_drain(margins)?.into()),
             ChangeRequest::GetInstanceId => return Ok(self.instance_id.into()),
-            ChangeRequest::ClaimHost { creation_id } => self.claim_host(creation_id)?,
+            ChangeRequest::ClaimHost { creation_id, base_generation } => {
+                self.claim_host(creation_id, base_generation)?
+            }
             ChangeRequest::ReleaseHost { creation_id } => self.release_host(creation_id),
             ChangeRequest::ClaimMemory { claim_id, bytes } => {
                 self.claim_memory(volume_id, claim_id, bytes)?
@@ -317,15 +328,18 @@ impl Service {
                 self.record_drained_peer(drained_host)?;
             }
             ChangeRequest::EraseArrays { array_ids, max_epoch } => {
-                max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(epoch))?;
+                max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(&array_ids, epoch))?;
                 self.erase_volume(volume_id, &array_ids)?;
             }
-            ChangeRequest::RecordMigration => {
-                // This request takes no lock, so the host may have got a layout since the envelope's check.
-                let layout = self.get_layout().filter(|layout| Some(layout.volume_id) == volume_id);
-                let Some(layout) = layout else { bail!("the host does not have this volume") };
-                self.directory.record_host_migration(&self.config.name, layout.volume_id)?;
+            ChangeRequest::WipeArrays { array_ids, max_epoch } => {
+                max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(&array_ids, epoch))?;
+                self.supervisor.wipe_arrays(&array_ids);
             }
+            ChangeRequest::ConfirmErasure { array_ids } => {
+                self.supervisor.wait_for_wiped_arrays(&array_ids)?
+            }
+            ChangeRequest::RecordMigration => self.record_migration(volume_id)?,
+            ChangeRequest::RecordVolumeMigration { id } => self.record_migration(Some(id))?,
             ChangeRequest::GetVoterChallenges { arrays } => {
                 return Ok(to_value(self.supervisor.collect_voter_challenges(&arrays))?);
             }
@@ -338,12 +352,25 @@ impl Service {
         Ok(Value::Null)
     }
 
+    fn record_migration(&self, id: Option<ArrayId>) -> Result<()> {
+        // These requests take no lock, so the host may have got a layout since the envelope's check.
+        let volume = self.get_layout().and_then(|layout| layout.find_volume(id?));
+        self.directory
+            .record_host_migration(&self.config.name, &volume.context("the host does not have this volume")?)
+    }
+
     /// Without a layout, only the enclaves can tell which volume the host serves, so they must be of `array_ids`.
     fn erase_volume(&self, volume_id: Option<ArrayId>, array_ids: &[ArrayId]) -> Result<()> {
         match self.get_layout() {
-            Some(layout) => self
-                .supervisor
-                .check_no_foreign_enclave(&VolumeIdentity::from_layout(&layout).list_array_ids())?,
+            Some(layout) => {
+                self.creation.lock().check_claim(None)?;
+                let is_named = |id: &ArrayId| array_ids.contains(id);
+                let other = layout.list_live_volumes().into_iter().find(|volume| !is_named(&volume.id));
+                if let Some(volume) = other {
+                    bail!("the host also serves volume {}", volume.get_name());
+                }
+                self.supervisor.check_no_foreign_enclave(&layout.list_array_ids(|_| true))?;
+            }
             None if self.deployment.local => {}
             None => self.supervisor.check_array_ids(array_ids)?,
         }

@@ -1,6 +1,6 @@
 //! A layout as its difference from an earlier one, so that publishing it costs each host only what has changed.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use ramvault_channel::Signature;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ pub(crate) struct LayoutChange {
     pub base_generation: u64,
     /// The new layout without its signature, with only the changed arrays, and without `host_keys`.
     partial_layout: Layout,
-    /// The index of each of those arrays.
+    /// The index of each of those arrays, in ascending order.
     array_indexes: Vec<usize>,
     /// Set if they have changed.
     host_keys: Option<HostKeys>,
@@ -27,11 +27,11 @@ impl LayoutChange {
             .signature
             .as_ref()
             .filter(|_| {
-                layout.has_same_volume(base) && layout.generation.checked_sub(1) == Some(base.generation)
+                layout.has_same_deployment(base) && layout.generation.checked_sub(1) == Some(base.generation)
             })?
             .get_signature();
         let array_indexes = Vec::from_iter(
-            (0..base.arrays.len()).filter(|&index| base.arrays[index] != layout.arrays[index]),
+            (0..layout.arrays.len()).filter(|&index| base.arrays.get(index) != layout.arrays.get(index)),
         );
         let arrays = array_indexes.iter().map(|&index| layout.arrays[index].clone()).collect();
         Some(Self {
@@ -53,8 +53,10 @@ impl LayoutChange {
         );
         let changed_arrays = std::mem::replace(&mut layout.arrays, base.arrays.clone());
         for (index, array) in array_indexes.into_iter().zip(changed_arrays) {
-            *layout.arrays.get_mut(index).with_context(|| format!("the layout has no array {index}"))? =
-                array;
+            match layout.arrays.get_mut(index) {
+                Some(previous) => *previous = array,
+                None => layout.arrays.push(array),
+            }
         }
         layout.host_keys = host_keys.unwrap_or_else(|| base.host_keys.clone());
         layout.signature = Some(keyring.restore_signature(&layout, signature)?);

@@ -25,7 +25,7 @@ impl Layout {
     /// Returns the arrays of each placement group, in ascending order.
     pub fn list_groups(&self) -> Vec<Vec<usize>> {
         let mut groups: Vec<Vec<usize>> = Vec::new();
-        for (index, array) in self.arrays.iter().enumerate() {
+        for (index, array) in self.arrays.iter().enumerate().filter(|(_, array)| !array.is_erased()) {
             match groups.iter_mut().find(|group| self.arrays[group[0]].has_same_enclaves(array)) {
                 Some(group) => group.push(index),
                 None => groups.push(vec![index]),

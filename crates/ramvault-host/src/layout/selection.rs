@@ -1,4 +1,4 @@
-//! Which copy of a layout is valid, and which of several is current. Generations compare only within a volume.
+//! Which copy of a layout is valid, and which of several is current. Generations compare only within a deployment.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -27,16 +27,15 @@ impl Layout {
         Ok(layout)
     }
 
-    /// Compares what no generation changes.
-    pub(crate) fn has_same_volume(&self, other: &Self) -> bool {
-        let [arrays, other_arrays] =
-            [self, other].map(|layout| layout.arrays.iter().map(|array| (array.role, &array.genesis)));
-        (self.volume_id, self.capacity) == (other.volume_id, other.capacity) && arrays.eq(other_arrays)
+    /// Returns whether both can be generations of one deployment.
+    pub(crate) fn has_same_deployment(&self, other: &Self) -> bool {
+        let (earlier, later) = if self.generation < other.generation { (self, other) } else { (other, self) };
+        self.volume_id == other.volume_id && later.extends_volumes(earlier)
     }
 
-    /// Returns whether this is a later generation of the volume of `other`.
+    /// Returns whether this is a later generation of the deployment of `other`.
     pub(crate) fn is_newer_than(&self, other: &Self) -> bool {
-        self.has_same_volume(other) && self.generation > other.generation
+        self.generation > other.generation && self.has_same_deployment(other)
     }
 }
 
@@ -50,7 +49,12 @@ impl ReportedLayouts {
         layouts.max_by_key(|layout| (layout.generation, layout.signature.is_some())).cloned()
     }
 
-    /// Returns the newest layout of the only volume that `is_selected` accepts.
+    /// Returns the newest layout of the deployment that has, or had, the volume `id`.
+    pub fn find_deployment(&self, id: ArrayId) -> Option<Arc<Layout>> {
+        self.select_volume(|layout| layout.find_volume(id).is_some())
+    }
+
+    /// Returns the newest layout of the only deployment that `is_selected` accepts.
     pub fn select_volume(&self, is_selected: impl Fn(&Layout) -> bool) -> Option<Arc<Layout>> {
         let volume_ids: BTreeSet<_> = self.0.iter().map(|(_, layout)| layout.volume_id).collect();
         let newest = volume_ids.into_iter().filter_map(|volume_id| self.find_newest(volume_id));
@@ -61,7 +65,7 @@ impl ReportedLayouts {
     /// Selects the volume that a majority of its own hosts serve. A host that missed `down` still reports its volume.
     pub fn select_served_volume(&self) -> Option<Arc<Layout>> {
         self.select_volume(|layout| {
-            let reports = self.0.iter().filter(|(_, other)| other.has_same_volume(layout));
+            let reports = self.0.iter().filter(|(_, other)| other.has_same_deployment(layout));
             is_majority(layout, reports.map(|(name, _)| name.as_str()))
         })
     }

@@ -14,7 +14,7 @@ use crate::{SlotId, StandbyPolicy};
 /// A Nitro machine runs 4 enclaves, and an upgrade needs one of them.
 pub const DEFAULT_ENCLAVE_LIMIT: usize = 3;
 /// The planned memory of all members of a shared enclave, with their spares.
-const MAX_ENCLAVE_BYTES: u64 = MAX_TABLE_BYTES;
+pub(super) const MAX_ENCLAVE_BYTES: u64 = MAX_TABLE_BYTES;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ArrayShape {
@@ -46,10 +46,22 @@ pub(crate) struct VolumePlan {
     pub enclave_limit: Option<usize>,
 }
 
+impl ArrayShape {
+    pub fn has_same_geometry(&self, other: &Self) -> bool {
+        (self.slot_count, self.domain_limit) == (other.slot_count, other.domain_limit)
+    }
+}
+
 impl GroupingPolicy {
     /// Returns whether each host needs a spare address.
     pub fn is_shared(self) -> bool {
         self.members_per_enclave != Some(NonZeroUsize::MIN)
+    }
+
+    /// Returns whether a new enclave with `member_count` members can take more. A local cluster has no limit on its
+    /// enclaves, so a further volume starts its own.
+    pub fn is_enclave_shared(self, member_count: usize) -> bool {
+        member_count > 1 || (self.is_shared() && !self.is_local)
     }
 }
 
@@ -58,18 +70,20 @@ impl GroupPlan {
     pub fn iter_arrays(&self, slot: usize, shapes: &[ArrayShape]) -> impl Iterator<Item = usize> {
         self.arrays.iter().copied().filter(move |&array| slot < shapes[array].slot_count)
     }
+
+    /// Returns the host and the slots of each enclave that has any.
+    pub fn list_enclaves(&self, shapes: &[ArrayShape]) -> Vec<(String, Vec<SlotId>)> {
+        let enclaves = (0..).zip(&self.hosts).map(|(slot, host): (u8, _)| {
+            let slots = self.iter_arrays(slot.into(), shapes).map(|array| SlotId { array, slot });
+            (host.clone(), Vec::from_iter(slots))
+        });
+        enclaves.filter(|(_, slots)| !slots.is_empty()).collect()
+    }
 }
 
 impl VolumePlan {
-    /// Returns the host and the slots of each enclave.
     pub fn list_enclaves(&self, shapes: &[ArrayShape]) -> Vec<(String, Vec<SlotId>)> {
-        let enclaves = self.groups.iter().flat_map(|group| {
-            (0..).zip(&group.hosts).map(|(slot, host): (u8, _)| {
-                let slots = group.iter_arrays(slot.into(), shapes).map(|array| SlotId { array, slot });
-                (host.clone(), slots.collect())
-            })
-        });
-        enclaves.collect()
+        self.groups.iter().flat_map(|group| group.list_enclaves(shapes)).collect()
     }
 }
 

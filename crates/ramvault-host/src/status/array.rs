@@ -38,6 +38,9 @@ impl ArrayStatus {
             standbys: Vec::new(),
             slot_hosts: Default::default(),
         };
+        if array.members.is_empty() {
+            return array;
+        }
         array.lifecycle = array.find_newest_member().and_then(|member| member.report.lifecycle.clone());
         let standby_slots = array.find_unreported_occupants(seen);
         array.adopt_peer_answers(&seen.peer_answers, standby_slots);

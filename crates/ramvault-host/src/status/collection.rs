@@ -11,6 +11,7 @@ use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use ramvault_enclave::control::PeerAnswer;
 
+use super::volumes::list_volume_statuses;
 use super::{ArrayState, ArrayStatus, ClusterStatus, MemberState, SlotStatus};
 use crate::control::{HostClient, HostReport, Request, query_hosts};
 use crate::{HostConfig, Layout, SlotId};
@@ -67,6 +68,7 @@ impl StatusSources<'_> {
                 array.state = ArrayState::Unavailable;
             }
         }
+        second.volumes = list_volume_statuses(&layout, &second.arrays);
         second
     }
 

@@ -11,11 +11,13 @@ use super::discovery::{EnclaveKind, FoundEnclave};
 use super::enclave::{Enclave, HostedMember};
 use super::process::{EXIT_TIMEOUT, Process, kill_processes};
 use super::{SocketNames, Supervisor};
+use crate::control::LEASE_DURATION;
 use crate::{ClusterDirectory, SlotId};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A busy shared enclave must not fail the command.
 const SHARED_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+const WIPE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_OPEN_QUERIES: usize = 128;
 
 /// A shared enclave that is silent may have members that the host does not know.
@@ -76,9 +78,39 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Fails if a signer is connected, or has attached with an epoch above `max_epoch`.
-    pub(crate) fn check_no_signer(&self, max_epoch: Epoch) -> Result<()> {
+    fn list_array_members(&self, array_ids: &[ArrayId]) -> Vec<HostedMember> {
         let mut members = self.shared.monitor.list_members();
+        members.retain(|member| member.get_array_id().is_some_and(|id| array_ids.contains(&id)));
+        members
+    }
+
+    /// Wipes the members of `array_ids`, and returns at once. Their slots stay empty for `LEASE_DURATION`, or the first
+    /// hosts could refill from the last.
+    pub(crate) fn wipe_arrays(&self, array_ids: &[ArrayId]) {
+        let now = Instant::now();
+        self.change_table(|table| {
+            table.suspended_arrays.retain(|_, end_time| now < *end_time);
+            table.suspended_arrays.extend(array_ids.iter().map(|&id| (id, now + LEASE_DURATION)));
+        });
+        self.list_array_members(array_ids).iter().for_each(HostedMember::wipe);
+    }
+
+    /// Fails unless every enclave answers, and no member of `array_ids` remains within `EXIT_TIMEOUT`.
+    pub(crate) fn wait_for_wiped_arrays(&self, array_ids: &[ArrayId]) -> Result<()> {
+        self.shared.adopt_enclaves()?;
+        self.check_shared_enclaves_answer()?;
+        let start = Instant::now();
+        while let count @ 1.. = self.list_array_members(array_ids).len() {
+            ensure!(start.elapsed() < EXIT_TIMEOUT, "{count} members still run after {EXIT_TIMEOUT:?}");
+            std::thread::sleep(WIPE_POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Fails if a signer is connected to one of `array_ids`, or has attached with an epoch above `max_epoch`.
+    pub(crate) fn check_no_signer(&self, array_ids: &[ArrayId], max_epoch: Epoch) -> Result<()> {
+        let mut members = self.shared.monitor.list_members();
+        members.retain(|member| member.get_array_id().is_none_or(|id| array_ids.contains(&id)));
         // The answers age while a paused enclave is awaited, so the last round has none.
         loop {
             let (start, asked_count, mut has_signer) = (Instant::now(), members.len(), false);

@@ -9,6 +9,7 @@ mod dead_members;
 mod discovery;
 mod enclave;
 mod erasure;
+mod founders;
 mod launcher;
 mod leave;
 mod leave_rule;
@@ -36,9 +37,8 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 pub(crate) use discovery::SocketNames;
 pub use enclave::HostedMember;
 use enclave::SpareAddress;
@@ -55,12 +55,9 @@ use slot::{Intent, SlotState};
 use table::SlotTable;
 use tasks::Shared;
 
-use crate::control::Founder;
 use crate::system::{PortLock, check_descriptor_limit, set_nice_offset};
 use crate::threads::{STATUS_NICE_OFFSET, spawn_restarting_thread};
 use crate::{ClusterDirectory, HostConfig, Layout, PortReservation, SlotId};
-
-const BOOT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Puts something, such as a proxy, between an enclave and whoever dials it.
 pub trait AddressTranslator: Send + Sync {
@@ -150,76 +147,6 @@ impl Supervisor {
         self.get_slot(table, id)
     }
 
-    /// Each entry of `enclaves` has the slots of one enclave.
-    pub(crate) fn start_founders(
-        &self,
-        enclaves: &[Vec<SlotId>],
-        certificate: &ReleaseCertificate,
-    ) -> Result<Vec<Founder>> {
-        let mut running = self.shared.monitor.list_enclaves();
-        running.retain(|enclave| {
-            !enclave.has_all_members() || enclave.list_members().iter().any(HostedMember::may_hold_shards)
-        });
-        let count = running.len();
-        ensure!(count == 0, "the host runs {count} enclaves of a volume; `ramvault down` erases them");
-        let mut used_ports = BTreeSet::new();
-        for ids in enclaves {
-            let (Some(&first_id), mut table) = (ids.first(), self.shared.table.lock()) else { continue };
-            // An interrupted `create` may have grouped the slots differently.
-            if table.slots.get(&first_id).is_some_and(|slot| !used_ports.insert(slot.listen_address.port())) {
-                table
-                    .slots
-                    .remove(&first_id)
-                    .into_iter()
-                    .flat_map(|slot| slot.members)
-                    .for_each(|member| member.wipe());
-            }
-            let first = self.get_reserved_slot(&mut table, first_id)?;
-            let addresses = (first.listen_address, first.advertised_address);
-            used_ports.insert(addresses.0.port());
-            for &id in ids {
-                let slot = table.slots.entry(id).or_insert(SlotState::new(id, addresses.0, addresses.1));
-                (slot.listen_address, slot.advertised_address) = addresses;
-                slot.set_target(certificate, None, ids.len() > 1);
-            }
-        }
-        self.change_table(|_| ());
-        let slots = enclaves.concat();
-        self.shared.start_slots_in_parallel(&slots);
-        let deadline = Instant::now() + BOOT_TIMEOUT;
-        slots.iter().map(|&id| self.wait_for_founder(id, deadline)).collect()
-    }
-
-    /// Ends the founders of a volume that was never created.
-    pub(crate) fn stop_founders(&self) {
-        self.change_table(|table| {
-            let is_founder =
-                |slot: &&mut SlotState| slot.get_target().is_some_and(|target| target.array.is_none());
-            table.slots.values_mut().filter(is_founder).for_each(|slot| slot.intent = Intent::Vacate);
-        });
-    }
-
-    /// Waits out failed starts, unless they become a crash loop.
-    fn wait_for_founder(&self, id: SlotId, deadline: Instant) -> Result<Founder> {
-        let mut table = self.shared.table.lock();
-        loop {
-            ensure!(table.drain_margins.is_none(), "the host is drained");
-            let slot = table.slots.get(&id).with_context(|| format!("the founder of {id} was stopped"))?;
-            // That of an interrupted `create` may not have been wiped yet.
-            if let Some(member) = slot.get_target_member().filter(|member| !member.is_ending()) {
-                let (member, address) = (member.clone(), slot.advertised_address);
-                drop(table);
-                let (boot_key, evidence) = member.wait_for_attestation(id, deadline)?;
-                return Ok(Founder { slot: id, address, boot_key, evidence });
-            }
-            if let Some(cause) = table.get_crash_loop_cause(slot) {
-                bail!("the enclave of {id} does not start: {cause}");
-            }
-            let is_late = self.shared.table_changed.wait_until(&mut table, deadline).timed_out();
-            ensure!(!is_late, "the enclave of {id} did not start within {BOOT_TIMEOUT:?}");
-        }
-    }
-
     /// Makes the slots that `layout` gives this host the ones to run, and returns at once. Any other member
     /// is asked to leave until it ends, or until a later layout needs it again.
     pub(crate) fn apply_layout(&self, layout: &Layout) {
@@ -228,10 +155,10 @@ impl Supervisor {
         let arrays: Vec<_> = arrays.collect();
         let own_slots = BTreeSet::from_iter(layout.get_host_slots(&self.config.name));
         self.change_table(|table| {
-            // When only a standby has changed, the ports that a command has reserved stay.
+            // When only a standby has changed, the ports and the founders of a command stay.
             let is_new = table.generation.replace(layout.generation) != Some(layout.generation);
             for slot in table.slots.values_mut().filter(|slot| !own_slots.contains(&slot.id)) {
-                if is_new || !matches!(slot.intent, Intent::Keep) {
+                if is_new || !(matches!(slot.intent, Intent::Keep) || slot.is_founder()) {
                     slot.intent = Intent::Vacate;
                 }
             }
@@ -262,6 +189,7 @@ impl Supervisor {
                 }
                 slot.set_target(&member.certificate, Some(arrays[id.array].clone()), layout.is_shared());
             }
+            table.erased_arrays = layout.list_array_ids(|volume| volume.is_erased).into_iter().collect();
             table.array_indexes = arrays.iter().map(|(array_id, _)| *array_id).zip(0..).collect();
             table.identify_members();
         });

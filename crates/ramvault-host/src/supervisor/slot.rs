@@ -132,6 +132,11 @@ impl SlotState {
         if let Intent::Run(target) = &self.intent { Some(target) } else { None }
     }
 
+    /// Returns whether its member waits for a layout that has its volume.
+    pub fn is_founder(&self) -> bool {
+        self.get_target().is_some_and(|target| target.array.is_none())
+    }
+
     /// Set `listen_address` first.
     pub fn set_target(
         &mut self,

@@ -1,6 +1,6 @@
 //! All slots of a host. Nothing here blocks.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,12 +11,12 @@ use ramvault_enclave::control::EnclaveStatus;
 use ramvault_protocol::ArrayId;
 
 use super::discovery::EnclaveLabel;
-use super::enclave::{Enclave, HostedMember, SpareAddress};
+use super::enclave::{Enclave, HostedMember, Proof, SpareAddress};
 use super::leave_rule::{LeavePolicy, create_cancellation};
 use super::memory::MemorySurvey;
 use super::ports::Port;
 use super::repair_budget::{Joiner, RepairPolicy, RepairShare};
-use super::slot::{Intent, SlotState};
+use super::slot::{Intent, SlotState, Target};
 use super::standby::StandbyPorts;
 use super::successor::ReplacementMethod;
 use crate::{MemberReport, SlotId, SlotStatus};
@@ -40,6 +40,10 @@ pub(super) struct SlotTable {
     pub ports: BTreeMap<u16, Port>,
     /// The layout's arrays. A shared enclave lists its members, also the wiped ones, by their array's id.
     pub array_indexes: HashMap<ArrayId, usize>,
+    /// The arrays of the layout's erased volumes.
+    pub erased_arrays: HashSet<ArrayId>,
+    /// The arrays that `down` is erasing, each with the time until which none of its members starts.
+    pub suspended_arrays: HashMap<ArrayId, Instant>,
     /// All that the layout names. An adopted enclave needs its own for new members and to renew its evidence.
     pub certificates: Vec<ReleaseCertificate>,
     pub spare_address: Option<SpareAddress>,
@@ -184,6 +188,10 @@ impl SlotTable {
 
     fn update_slot(&self, slot: &SlotState) {
         for member in &slot.members {
+            if member.get_array_id().is_some_and(|array_id| self.erased_arrays.contains(&array_id)) {
+                member.end_with_proof(Proof::Final, "its volume is erased");
+                continue;
+            }
             let leave = self.get_pending_leave(slot, member);
             if leave.is_some() && member.end_if_unassigned() {
                 continue;
@@ -209,9 +217,14 @@ impl SlotTable {
     pub fn needs_member(&self, slot: &SlotState) -> bool {
         self.drain_margins.is_none()
             && (slot.members.is_empty() || slot.should_start_successor())
-            && slot.get_target().is_some()
+            && slot.get_target().is_some_and(|target| !self.is_suspended(target))
             && self.get_build_error(slot).is_none()
             && !(self.is_memory_overcommitted && slot.has_never_started())
+    }
+
+    fn is_suspended(&self, target: &Target) -> bool {
+        let end_time = target.array.as_ref().and_then(|(array_id, _)| self.suspended_arrays.get(array_id));
+        end_time.is_some_and(|&time| Instant::now() < time)
     }
 
     /// Returns the slots that need a blank member and have a site for it.
@@ -289,7 +302,10 @@ impl SlotTable {
                 ReplacementMethod::Undecided | ReplacementMethod::Prefill => None,
             },
             disconnected_hosts: Vec::new(),
-            report: answer.map(MemberReport::from).unwrap_or_default(),
+            report: MemberReport {
+                has_shared_enclave: member.is_some_and(|member| member.enclave.is_shared()),
+                ..answer.map(MemberReport::from).unwrap_or_default()
+            },
         })
     }
 }

@@ -14,7 +14,7 @@ use crate::supervisor::OrphanedEnclave;
 use crate::volume_identity::VolumeIdentity;
 use crate::{
     ArrayStatus, ClusterDirectory, ClusterStatus, LOCAL_HOST_NAME, LifecycleState, LifecycleStatus,
-    MemberState, SlotStatus,
+    MemberState, SlotStatus, VolumeEntry,
 };
 
 /// How long members get to notice that a signer's connections have closed.
@@ -23,8 +23,13 @@ pub(super) const FORCE_HINT: &str = "nothing was erased. Pass --force to erase t
 
 impl Cluster {
     /// Asks the members directly, because their hosts may be silent.
-    pub(super) fn probe_lifecycle(&self) -> Result<Lifecycle> {
-        match block_on(Volume::probe(&self.load_credential()?, &self.get_addresses())) {
+    pub(super) fn probe_lifecycle(&self, volume: &VolumeEntry) -> Result<Lifecycle> {
+        let credential = self.load_credential()?;
+        ensure!(
+            credential.compute_volume_id().0 == volume.id,
+            "the directory's credential is of another volume"
+        );
+        match block_on(Volume::probe(&credential, &self.get_layout().get_addresses(volume))) {
             Ok(_) => Ok(Lifecycle::Active),
             Err(Error::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle })) => Ok(lifecycle),
             Err(error) => Err(error.into()),
@@ -133,7 +138,7 @@ impl Usage {
         let started_path = directory.get_started_migration_path();
         // A local host that is down reports nothing.
         let is_source = self.iter_reports().any(|report| report.is_migration_source)
-            || directory.has_host_migration(LOCAL_HOST_NAME, &volume.list_array_ids());
+            || directory.has_host_migration(LOCAL_HOST_NAME, volume.arrays[0].genesis.compute_id());
         let cause = match lifecycles.into_iter().find(is_needed) {
             Some(lifecycle) => format!("the volume is {}", lifecycle.description),
             None if !is_finished && names_volume(&started_path)? => {

@@ -29,11 +29,11 @@ impl HostSet {
         clients.iter_mut().for_each(|client| client.volume_id = Some(base.volume_id));
         let reports = query_hosts(clients, ROTATION_TIMEOUT, query_signed_layouts);
 
-        let (chain, array) = (self.keyring.get_chain(), &base.arrays[0]);
+        let (chain, array) = (self.keyring.get_chain(), base.get_first_array().1);
         // The hosts' layout may then be newer than the directory's, although no majority agrees on it.
         let is_key_lost = self.has_lost_signature(base);
         let is_unendorsed = |layout: &Layout| {
-            layout.has_same_volume(base)
+            layout.has_same_deployment(base)
                 && layout.generation >= base.generation
                 && chain.verify_layout(layout).is_err()
                 && (is_key_lost || self.has_retired_signature(layout))
@@ -57,7 +57,8 @@ impl HostSet {
     /// Returns the newest layout of the volume that the hosts run, if there is one.
     pub(super) fn find_running_layout(&self) -> Result<Option<Layout>> {
         let newest = self.collect_valid_layouts()?.into_iter().max_by_key(|layout| layout.generation);
-        Ok(newest.filter(|newest| self.query_layouts().iter().any(|layout| layout.has_same_volume(newest))))
+        Ok(newest
+            .filter(|newest| self.query_layouts().iter().any(|layout| layout.has_same_deployment(newest))))
     }
 
     fn has_retired_signature(&self, layout: &Layout) -> bool {

@@ -11,7 +11,7 @@ use crate::control::LEASE_DURATION;
 pub(super) struct Creation {
     /// The id of the last command that claimed the host, and the time of its last renewal.
     claim: Option<(u64, Instant)>,
-    /// The command whose founders wait for their first layout.
+    /// The command whose founders wait for a layout with their volume.
     pub founder_owner: Option<u64>,
 }
 
@@ -21,7 +21,7 @@ impl Creation {
         match creation_id {
             Some(id) => ensure!(
                 self.claim.is_some_and(|(owner, _)| owner == id),
-                "another `create` has taken the host over, or the host has restarted"
+                "another `create` has taken the host over, or the host has restarted or got a new layout"
             ),
             None => ensure!(
                 self.claim.is_none_or(|(_, renewal)| renewal.elapsed() >= LEASE_DURATION),
@@ -40,10 +40,19 @@ impl Service {
         claim.map(|(_, renewal)| *renewal = Instant::now()).is_some()
     }
 
-    pub(super) fn claim_host(&self, creation_id: u64) -> Result<()> {
-        ensure!(self.get_layout().is_none(), "the host already serves a volume");
+    /// Every new layout ends the claim, so the command's founders are for the generation after `base_generation`.
+    pub(super) fn claim_host(&self, creation_id: u64, base_generation: Option<u64>) -> Result<()> {
+        let generation = self.get_layout().map(|layout| layout.generation);
+        ensure!(
+            generation.is_none() || base_generation.is_some(),
+            "the host already serves a volume; `create --hosts-from` adds another"
+        );
+        ensure!(generation == base_generation, "another command changed the layout; run this one again");
         let mut creation = self.creation.lock();
         creation.check_claim(None)?;
+        if creation.founder_owner.take().is_some() {
+            self.supervisor.stop_founders();
+        }
         creation.claim = Some((creation_id, Instant::now()));
         Ok(())
     }
@@ -58,7 +67,6 @@ impl Service {
     }
 
     pub(super) fn admit_founders(&self, creation_id: u64) -> Result<()> {
-        ensure!(self.get_layout().is_none(), "the host already serves a volume");
         let mut creation = self.creation.lock();
         creation.check_claim(Some(creation_id))?;
         creation.founder_owner = Some(creation_id);

@@ -89,11 +89,11 @@ impl OwnHost for Service {
             let slots = self.supervisor.get_statuses();
             (slots, prober.ok().and_then(|prober| prober.join().ok()).unwrap_or_else(run_probes))
         });
-        if layout
-            .as_ref()
-            .is_some_and(|layout| self.directory.has_host_migration(&self.config.name, &[layout.volume_id]))
-        {
-            slots.iter_mut().for_each(|slot| slot.report.is_migration_source = true);
+        for volume in layout.iter().flat_map(|layout| layout.list_live_volumes()) {
+            if self.directory.has_host_migration(&self.config.name, volume.id) {
+                let own_slots = slots.iter_mut().filter(|slot| volume.arrays.contains(&slot.array));
+                own_slots.for_each(|slot| slot.report.is_migration_source = true);
+            }
         }
         let (capacity_bytes, reserved_bytes) = self.supervisor.measure_memory_capacity();
         HostReport {

@@ -100,10 +100,10 @@ impl Service {
         LayoutAnswers { newer_layout, peer_count, asked_count, without_newer_count }
     }
 
-    /// Returns whether most slots of array 0 belong to, or vote on, hosts that report the volume of `layout`.
+    /// Returns whether most slots of the first array belong to, or vote on, hosts that report the volume of `layout`.
     /// A host that missed `down` still reports its volume, but has a minority of the slots.
     fn is_volume_served(&self, layout: &Layout, timeout: Duration) -> bool {
-        let (array, mut clients) = (&layout.arrays[0], self.create_peer_clients());
+        let (array, mut clients) = (layout.get_first_array().1, self.create_peer_clients());
         clients.retain(|client| array.iter_hosts().any(|host| host == client.host.name));
         clients.iter_mut().for_each(|client| client.volume_id = Some(layout.volume_id));
         let reporters = query_headers(clients, 0, timeout).into_iter().filter(|(_, header)| header.is_some());

@@ -123,7 +123,7 @@ impl Service {
     pub(super) fn accept_layout(&self, layout: Arc<Layout>, creation_id: Option<u64>) -> Result<()> {
         layout.validate()?;
         match self.get_layout() {
-            Some(current) if !layout.has_same_volume(&current) => bail!(
+            Some(current) if !layout.has_same_deployment(&current) => bail!(
                 "layout generation {} has other arrays than the host's, so layout.json or the host's state.json is \
                  damaged",
                 layout.generation

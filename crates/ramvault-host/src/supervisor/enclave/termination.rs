@@ -17,7 +17,7 @@ pub(super) const MAX_DEDICATED_BATCH_REQUESTS: usize = 128;
 pub(in crate::supervisor) enum Proof {
     /// Another member had its slot after this time. It may still join, unless its enclave has been silent since.
     NoMemberAfter(Instant),
-    /// It was never assigned, or a record has replaced it, so it can never join.
+    /// It was never assigned, a record has replaced it, or its volume is erased, so it can never join.
     Final,
 }
 

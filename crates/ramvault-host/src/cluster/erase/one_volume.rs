@@ -1,0 +1,201 @@
+//! Erases one of a deployment's volumes, and spares the others (`journal/several-volumes.md`).
+//!
+//! The members are wiped before the layout says so. Any later command may complete an interrupted proposal, long after
+//! the check for a signer.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use ramvault_protocol::{ArrayId, Epoch};
+
+use super::{EraseScope, Erasure, check_unlisted_hosts, check_volume_is_unused, stop_local_host};
+use crate::cluster::commit::has_volume_on_hosts;
+use crate::cluster::{Cluster, HostSet, is_reachable, load_layout};
+use crate::control::{Access, ChangeRequest, HostClient, Request};
+use crate::status::STATUS_TIMEOUT;
+use crate::{ClusterDirectory, ClusterStatus, LOCAL_HOST_NAME, Layout, VolumeEntry};
+
+/// Each generation that another command commits meanwhile costs one.
+const MAX_COMMIT_ATTEMPTS: usize = 8;
+
+impl Cluster {
+    /// Returns `None` unless a volume was added to the directory's deployment, or the directory was made for one.
+    /// It changes no file, and leaves unusable ones to the erasure of a whole deployment.
+    pub(super) fn open_shared_deployment(directory: &ClusterDirectory) -> Result<Option<Self>> {
+        let selection = directory.load_volume_selection()?;
+        let mut hosts = match HostSet::load(directory, None) {
+            Err(_) if selection.file.is_none() => return Ok(None),
+            result => result?,
+        };
+        let local_layout = hosts.deployment.local.then(|| directory.find_local_layout()).flatten();
+        let saved = local_layout.or_else(|| load_layout(directory).ok().flatten()).map(Arc::new);
+        let newer =
+            hosts.query_newer_layouts(saved.as_ref().map_or(0, |layout| layout.generation), STATUS_TIMEOUT);
+        let layout = match (saved, selection.get_named_id()) {
+            (Some(saved), _) => newer.find_newest(saved.volume_id).or(Some(saved)),
+            (None, id) => {
+                id.and_then(|id| newer.find_deployment(id)).or_else(|| newer.select_served_volume())
+            }
+        };
+        Ok(layout.filter(|layout| layout.has_added_volumes() || selection.file.is_some()).map(|layout| {
+            hosts.volume_id = Some(layout.volume_id);
+            Self::new(hosts, layout)
+        }))
+    }
+
+    pub(super) fn erase_in_deployment(&self, scope: &EraseScope, is_forced: bool) -> Result<Erasure> {
+        self.hosts.keyring.select_key(Access::Change)?;
+        let _lock = self.hosts.lock_directory()?;
+        let status = self.get_status();
+        let erased_id = match scope {
+            EraseScope::AllVolumes => {
+                ensure!(is_forced, "--all checks no volume for a signer or a migration, so it needs --force");
+                return self.erase_deployment(|_| true, None);
+            }
+            EraseScope::DirectoryVolume => self.find_own_volume()?,
+            EraseScope::Volume(name) => {
+                let volume =
+                    self.get_layout().list_volumes().into_iter().find(|volume| volume.get_name() == *name);
+                Some(
+                    volume
+                        .with_context(|| {
+                            format!("the deployment has no volume {name}; see `ramvault status`")
+                        })?
+                        .id,
+                )
+            }
+        };
+        let Some(id) = erased_id else { return Ok(Erasure::NoVolume) };
+        let is_dispensable = |volume: &VolumeEntry| volume.is_erased || volume.id == id;
+        if !has_volume_on_hosts(&status) || self.is_local_cluster_gone()? {
+            // The deployment was erased from another directory. A host that still has another volume refuses.
+            return self.erase_deployment(is_dispensable, None);
+        }
+        let mut max_epoch = None;
+        if let Some(volume) = self.get_layout().find_volume(id).filter(|volume| !volume.is_erased) {
+            max_epoch = (!is_forced).then(|| check_volume_is_unused(self, &volume)).transpose()?;
+            check_unlisted_hosts(self, is_forced)?;
+            if !self.get_layout().list_volumes().iter().all(is_dispensable) {
+                // No member is wiped unless the layout can change.
+                let status = self.settle_layout()?;
+                self.wipe_volume(id, max_epoch.take(), &status)?;
+            }
+        }
+        for attempt in 1.. {
+            let base = self.get_layout();
+            if base.list_volumes().iter().all(is_dispensable) {
+                return self.erase_deployment(is_dispensable, max_epoch);
+            }
+            match self.commit_erasure(id) {
+                Err(_) if self.get_layout().generation > base.generation && attempt < MAX_COMMIT_ATTEMPTS => {
+                }
+                result => {
+                    result.context(
+                        "the volume's members may be wiped, but the layout still has it; run `down` again",
+                    )?;
+                    break;
+                }
+            }
+        }
+        self.finish_erasure(id)
+    }
+
+    /// Returns `None` if no `create` in the directory got as far as a credential.
+    fn find_own_volume(&self) -> Result<Option<ArrayId>> {
+        let (selection, path) = (*self.hosts.selection.lock(), self.directory().path().display());
+        let id = selection.get_named_id();
+        ensure!(
+            selection.file.is_some() || id.is_some_and(|id| self.get_layout().find_volume(id).is_some()),
+            "the deployment has had several volumes, and neither a credential nor volume.json in {path} names one of \
+             them; nothing was erased. Pass --volume with a name from `ramvault status`"
+        );
+        ensure!(
+            selection.credential_id.is_none() || selection.credential_id == id,
+            "volume.json and the credential in {path} name different volumes; nothing was erased. Pass --volume with \
+             a name from `ramvault status`"
+        );
+        Ok(id)
+    }
+
+    fn is_local_cluster_gone(&self) -> Result<bool> {
+        if !self.deployment().local || self.directory().is_local_host_alive()? {
+            return Ok(false);
+        }
+        let host_directory = self.directory().resolve_deployment_directory()?;
+        ensure!(
+            host_directory.find_enclaves(LOCAL_HOST_NAME)?.is_empty(),
+            "the host is not running, and its enclaves may serve several volumes; restart it with `ramvault up --dir \
+             {}`, or pass --all --force",
+            host_directory.path().display()
+        );
+        Ok(true)
+    }
+
+    fn wipe_volume(&self, id: ArrayId, max_epoch: Option<Epoch>, status: &ClusterStatus) -> Result<()> {
+        let array_ids = self.get_layout().list_array_ids(|volume| volume.id == id);
+        let request = ChangeRequest::WipeArrays { array_ids, max_epoch };
+        let send_request =
+            move |client: &HostClient| client.send_request::<()>(Request::Change(request.clone()));
+        let result = self.hosts.run_on_hosts(|host| is_reachable(status, &host.name), send_request);
+        result.map(drop).context("not every host has wiped the volume, so the credential is kept")
+    }
+
+    /// If the layout lacks the volume, the new generation voids the proposal that an interrupted `create` may have left.
+    fn commit_erasure(&self, id: ArrayId) -> Result<()> {
+        let generation = self.get_layout().generation;
+        let (status, base) = (self.settle_layout()?, self.get_layout());
+        if base.find_volume(id).is_some_and(|volume| volume.is_erased) {
+            self.publish_layout(base, &status);
+            return Ok(());
+        }
+        if base.generation > generation {
+            bail!("other commands keep changing the layout");
+        }
+        let mut layout = Layout::clone(&base);
+        layout.erase_volume(id);
+        self.commit_generation(&base, layout, &status)
+    }
+
+    fn finish_erasure(&self, id: ArrayId) -> Result<Erasure> {
+        let (layout, selection) = (self.get_layout(), *self.hosts.selection.lock());
+        let is_own = selection.get_named_id() == Some(id);
+        if is_own {
+            self.hosts.save_volume_id(Some(id))?;
+        }
+        let request =
+            ChangeRequest::ConfirmErasure { array_ids: layout.list_array_ids(|volume| volume.id == id) };
+        let has_existed = layout.find_volume(id).is_some();
+        if has_existed {
+            self.hosts
+                .run_on_every_host(move |client| client.send_request(Request::Change(request.clone())))
+                .context("the volume is removed from the layout, and each host wipes its members when it learns that")?;
+        }
+        // The volume is erased whether or not the others can use its room.
+        self.refresh_standbys(None, None).ok();
+        if is_own {
+            self.directory().remove_volume_files(Some(id))?;
+        }
+        let remaining_count = self.get_layout().list_live_volumes().len();
+        Ok(if has_existed { Erasure::Volume { remaining_count } } else { Erasure::NoVolume })
+    }
+
+    /// A host refuses if it serves a volume that `is_erased` does not accept.
+    fn erase_deployment(
+        &self,
+        is_erased: impl Fn(&VolumeEntry) -> bool,
+        max_epoch: Option<Epoch>,
+    ) -> Result<Erasure> {
+        let (layout, directory) = (self.get_layout(), self.directory());
+        if !self.deployment().local || directory.is_local_host_alive()? {
+            self.hosts.erase_hosts(layout.list_array_ids(&is_erased), max_epoch)?;
+        }
+        if self.deployment().local {
+            stop_local_host(&directory.resolve_deployment_directory()?, &layout)?;
+        }
+        let mut erased_ids = layout.list_volumes().into_iter().filter(is_erased).map(|volume| volume.id);
+        let credential_id = self.hosts.selection.lock().credential_id;
+        directory.remove_executables()?;
+        directory.remove_volume_files(erased_ids.find(|&id| Some(id) == credential_id))?;
+        Ok(Erasure::Deployment)
+    }
+}

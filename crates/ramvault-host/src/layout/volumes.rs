@@ -1,0 +1,153 @@
+//! The volumes of a layout (`journal/several-volumes.md`).
+//!
+//! An array keeps its index for as long as the deployment exists. A new volume appends its arrays, and an erased one
+//! leaves them without members.
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use ramvault::Addresses;
+use ramvault_protocol::{ArrayId, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use super::{ArrayLayout, ArrayRole, Layout};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeEntry {
+    /// The id of its first array.
+    pub id: ArrayId,
+    pub capacity: u64,
+    /// The indexes of its homes, and then of its cache array.
+    pub arrays: Range<usize>,
+    /// Every host wipes the members of its arrays. No later generation clears it.
+    pub is_erased: bool,
+}
+
+impl VolumeEntry {
+    /// Returns the name that `status` and the metrics give it.
+    pub fn get_name(&self) -> String {
+        VolumeId(self.id).to_string()
+    }
+}
+
+impl ArrayLayout {
+    pub fn is_erased(&self) -> bool {
+        self.members.is_empty()
+    }
+}
+
+impl Layout {
+    /// Returns whether a volume was ever added. Release 0.3.0 can then neither parse the layout nor reach its hosts.
+    pub fn has_added_volumes(&self) -> bool {
+        !self.volumes.is_empty()
+    }
+
+    /// Includes the erased ones.
+    pub fn list_volumes(&self) -> Vec<VolumeEntry> {
+        if self.has_added_volumes() {
+            return self.volumes.clone();
+        }
+        let (id, capacity) = (self.volume_id, self.capacity);
+        vec![VolumeEntry { id, capacity, arrays: 0..self.arrays.len(), is_erased: false }]
+    }
+
+    pub fn list_live_volumes(&self) -> Vec<VolumeEntry> {
+        self.list_volumes().into_iter().filter(|volume| !volume.is_erased).collect()
+    }
+
+    /// Also finds an erased one.
+    pub fn find_volume(&self, id: ArrayId) -> Option<VolumeEntry> {
+        self.list_volumes().into_iter().find(|volume| volume.id == id)
+    }
+
+    pub(crate) fn list_array_ids(&self, is_selected: impl Fn(&VolumeEntry) -> bool) -> Vec<ArrayId> {
+        let indexes = self.list_volumes().into_iter().filter(is_selected).flat_map(|volume| volume.arrays);
+        indexes.map(|index| self.arrays[index].genesis.compute_id()).collect()
+    }
+
+    /// Returns the first array that is not erased, with its index. Its hosts decide the next generation.
+    pub(crate) fn get_first_array(&self) -> (usize, &ArrayLayout) {
+        let mut arrays = self.arrays.iter().enumerate();
+        arrays.find(|(_, array)| !array.is_erased()).expect("a valid layout has a volume")
+    }
+
+    pub(crate) fn get_addresses(&self, volume: &VolumeEntry) -> Addresses {
+        let select_arrays = |role| {
+            let arrays = self.arrays[volume.arrays.clone()].iter();
+            arrays.filter(move |array| array.role == role).map(ArrayLayout::get_addresses)
+        };
+        Addresses {
+            cache: select_arrays(ArrayRole::Cache).next().unwrap_or_default(),
+            homes: select_arrays(ArrayRole::Home).collect(),
+        }
+    }
+
+    /// Returns an unsigned layout of only `volume`, whose arrays are numbered from 0.
+    pub(crate) fn extract_volume(&self, volume: &VolumeEntry) -> Self {
+        Self {
+            volume_id: volume.id,
+            capacity: volume.capacity,
+            volumes: Vec::new(),
+            arrays: self.arrays[volume.arrays.clone()].to_vec(),
+            signature: None,
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn add_volume(&mut self, capacity: u64, arrays: Vec<ArrayLayout>) {
+        let (id, start) = (arrays[0].genesis.compute_id(), self.arrays.len());
+        (self.volumes, self.capacity) = (self.list_volumes(), 0);
+        self.volumes.push(VolumeEntry {
+            id,
+            capacity,
+            arrays: start..start + arrays.len(),
+            is_erased: false,
+        });
+        self.arrays.extend(arrays);
+    }
+
+    /// Another volume must remain.
+    pub(crate) fn erase_volume(&mut self, id: ArrayId) {
+        for volume in self.volumes.iter_mut().filter(|volume| volume.id == id) {
+            volume.is_erased = true;
+            for array in &mut self.arrays[volume.arrays.clone()] {
+                (array.members, array.standbys) = Default::default();
+            }
+        }
+    }
+
+    /// Returns whether this layout has every volume and array of `earlier` at the same indexes, and revives none.
+    pub(super) fn extends_volumes(&self, earlier: &Self) -> bool {
+        let (volumes, earlier_volumes) = (self.list_volumes(), earlier.list_volumes());
+        let is_kept = |(volume, old): (&VolumeEntry, &VolumeEntry)| {
+            *volume == VolumeEntry { is_erased: volume.is_erased || old.is_erased, ..old.clone() }
+        };
+        let mut arrays = self.arrays.iter().zip(&earlier.arrays);
+        volumes.len() >= earlier_volumes.len()
+            && volumes.iter().zip(&earlier_volumes).all(is_kept)
+            && arrays.all(|(array, old)| (array.role, &array.genesis) == (old.role, &old.genesis))
+    }
+
+    /// Checks what indexing relies on.
+    pub(super) fn check_volumes(&self) -> Result<()> {
+        ensure!(!self.arrays.is_empty(), "the layout has no arrays");
+        let mut next_index = 0;
+        for volume in self.list_volumes() {
+            let (name, Range { start, end }) = (volume.get_name(), volume.arrays);
+            ensure!(
+                start == next_index && start < end && end <= self.arrays.len(),
+                "volume {name} has the arrays {start}..{end}; expected some of {next_index}..{}",
+                self.arrays.len()
+            );
+            for (index, array) in (start..).zip(&self.arrays[start..end]) {
+                let expected = if volume.is_erased { 0 } else { array.genesis.geometry.slot_count() };
+                let actual = array.members.len();
+                ensure!(actual == expected, "array {index} lists {actual} members; expected {expected}");
+            }
+            next_index = end;
+        }
+        ensure!(next_index == self.arrays.len(), "array {next_index} belongs to no volume");
+        ensure!(!self.list_live_volumes().is_empty(), "every volume of the layout is erased");
+        Ok(())
+    }
+}
