@@ -11,14 +11,21 @@ use crate::{ArrayState, ArrayStatus, ClusterStatus, SlotId, SlotStatus};
 
 impl Cluster {
     /// Has blank enclaves replace the present members of `slots`, and returns once the array has admitted them or is lost.
+    /// They number the arrays of the directory's volume from 0.
     pub fn declare_dead_members(&self, slots: &[SlotId], timeout: Duration) -> Result<()> {
         let (start, status, layout) = (Instant::now(), self.get_status(), self.get_layout());
         status.check_releases()?;
         self.check_standby_hosts(&layout, &status)?;
         let answers = self.collect_slot_answers(&status)?;
-        let mut declarations = Vec::new();
+        let (arrays, mut declarations) = (self.get_volume()?.arrays, Vec::new());
+        let resolve_slot = |id: &SlotId| {
+            let resolved = arrays.clone().nth(id.array).map(|array| SlotId { array, ..*id });
+            resolved
+                .filter(|&resolved| layout.has_slot(resolved))
+                .with_context(|| format!("the volume has no {id}"))
+        };
+        let slots = &slots.iter().map(resolve_slot).collect::<Result<Vec<_>>>()?;
         for &id in slots {
-            ensure!(layout.has_slot(id), "the volume has no {id}");
             let array = &status.arrays[id.array];
             let host = self.deployment().get_host(&array.members[usize::from(id.slot)].host)?;
             declarations.push((
@@ -30,7 +37,7 @@ impl Cluster {
                 array.state <= ArrayState::Degraded
                     || completes_loss(array, slots, layout.arrays[id.array].genesis.geometry),
                 "array {} has only {} reachable voters, too few to refill from; see `ramvault recover`",
-                id.array,
+                id.array - arrays.start,
                 array.count_voters()
             );
         }

@@ -80,7 +80,10 @@ impl FaultArguments {
         let (status, layout) = (cluster.get_status(), cluster.get_layout());
         let groups = layout.list_groups();
         // The enclaves of an unfinished conversion belong to several groups, whose losses would add up.
-        let first_arrays = Vec::from_iter(groups.iter().map(|arrays| arrays[0]));
+        let own_arrays = cluster.get_volume()?.arrays;
+        let find_own_array =
+            |arrays: &Vec<usize>| arrays.iter().copied().find(|array| own_arrays.contains(array));
+        let first_arrays = Vec::from_iter(groups.iter().filter_map(find_own_array));
         let has_one_group = |slots: &Vec<SlotId>| {
             groups.iter().any(|arrays| slots.iter().all(|id| arrays.contains(&id.array)))
         };

@@ -65,7 +65,13 @@ impl Cluster {
                 )
             }
         };
-        let Some(id) = erased_id else { return Ok(Erasure::NoVolume) };
+        let Some(id) = erased_id else {
+            // Any new generation ends the founders of an interrupted `create`.
+            if has_volume_on_hosts(&status) && !self.is_local_cluster_gone()? {
+                self.commit_erasure(None)?;
+            }
+            return Ok(Erasure::NoVolume);
+        };
         let is_dispensable = |volume: &VolumeEntry| volume.is_erased || volume.id == id;
         if !has_volume_on_hosts(&status) || self.is_local_cluster_gone()? {
             // The deployment was erased from another directory. A host that still has another volume refuses.
@@ -86,7 +92,7 @@ impl Cluster {
             if base.list_volumes().iter().all(is_dispensable) {
                 return self.erase_deployment(is_dispensable, max_epoch);
             }
-            match self.commit_erasure(id) {
+            match self.commit_erasure(Some(id)) {
                 Err(_) if self.get_layout().generation > base.generation && attempt < MAX_COMMIT_ATTEMPTS => {
                 }
                 result => {
@@ -141,10 +147,10 @@ impl Cluster {
     }
 
     /// If the layout lacks the volume, the new generation voids the proposal that an interrupted `create` may have left.
-    fn commit_erasure(&self, id: ArrayId) -> Result<()> {
+    fn commit_erasure(&self, id: Option<ArrayId>) -> Result<()> {
         let generation = self.get_layout().generation;
         let (status, base) = (self.settle_layout()?, self.get_layout());
-        if base.find_volume(id).is_some_and(|volume| volume.is_erased) {
+        if id.and_then(|id| base.find_volume(id)).is_some_and(|volume| volume.is_erased) {
             self.publish_layout(base, &status);
             return Ok(());
         }
@@ -152,7 +158,7 @@ impl Cluster {
             bail!("other commands keep changing the layout");
         }
         let mut layout = Layout::clone(&base);
-        layout.erase_volume(id);
+        id.into_iter().for_each(|id| layout.erase_volume(id));
         self.commit_generation(&base, layout, &status)
     }
 
