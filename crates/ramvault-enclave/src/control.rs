@@ -13,7 +13,7 @@ pub(crate) mod server;
 use std::fmt;
 use std::time::Duration;
 
-use ramvault_channel::{Evidence, MinReleaseOrder, Refusal};
+use ramvault_channel::{Evidence, MinReleaseOrder, Refusal, ReleaseCertificate};
 use ramvault_protocol::{
     ArrayId, DomainId, Genesis, MemberConfig, MemberStatus, NodeKey, PrefillKind, RecoverError, RecoverOrder,
     Release, Slot, SlotSet, Timestamp,
@@ -215,6 +215,9 @@ pub enum Response {
 pub struct MemberList {
     /// The key that the platform attests. It is never a member's.
     pub enclave_key: NodeKey,
+    /// That of the last [`Request::Attest`]. A restarted host renews the evidence with it.
+    #[serde(default)]
+    pub certificate: Option<ReleaseCertificate>,
     pub listen_addresses: Vec<Address>,
     /// Every member that has not been wiped yet.
     pub members: Vec<MemberEntry>,

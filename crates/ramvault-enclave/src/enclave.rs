@@ -196,6 +196,7 @@ impl Enclave {
     fn list_members(&self) -> MemberList {
         MemberList {
             enclave_key: self.enclave_key.get_public_key(),
+            certificate: self.evidence.as_ref().map(|evidence| evidence.certificate.clone()),
             listen_addresses: self.acceptor.list_addresses(),
             members: self.members.list_members(),
             ended: self.members.list_ended(),

@@ -254,7 +254,11 @@ impl Enclave {
 
     /// Gives an adopted enclave that of `certificates` with which it was started.
     pub fn find_certificate(&self, certificates: &[ReleaseCertificate]) {
-        let mut state = self.state.lock();
+        self.adopt_certificate(&mut self.state.lock(), certificates);
+    }
+
+    /// The label is the host's own, so an enclave cannot get a quote for another measurement.
+    fn adopt_certificate(&self, state: &mut State, certificates: &[ReleaseCertificate]) {
         if state.certificate.is_none() {
             let is_own =
                 |certificate: &&_| EnclaveLabel::new(certificate, self.primary_address) == self.label;

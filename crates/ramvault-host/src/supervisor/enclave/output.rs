@@ -59,6 +59,8 @@ impl Enclave {
         match (kind, response) {
             (_, Response::Members(list)) => {
                 state.enclave_key = Some(list.enclave_key);
+                // No member of the layout may have this release any longer.
+                self.adopt_certificate(state, list.certificate.as_slice());
                 self.send_due_evidence(state, platform_key);
                 if !state.has_member_list {
                     self.adopt_members(state, list);

@@ -5,7 +5,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
 
 use ramvault_channel::{Measurement, ReleaseKey};
-use ramvault_enclave::control::{EndCause, EndedMember, MemberRequest, Response};
+use ramvault_enclave::control::{EndCause, EndedMember, MemberList, MemberRequest, Response};
 use ramvault_protocol::ArrayId;
 use rustix::process::Pid;
 
@@ -180,6 +180,28 @@ fn requests_beyond_the_sockets_buffer_arrive_whole_and_in_order() {
         fixture.send_response(&Response::Done);
     }
     assert!(!fixture.was_killed());
+}
+
+#[test]
+fn an_adopted_enclave_gets_evidence_for_its_own_certificate_although_the_layout_lacks_that() {
+    for is_own in [true, false] {
+        let (fixture, _) = Fixture::create_hung(EnclaveKind::Shared, 0);
+        let other_certificate = ReleaseKey::generate().sign_release(Measurement([1; 32]), 1);
+        fixture.enclave.send_request(
+            &mut fixture.enclave.state.lock(),
+            RequestKind::Other,
+            &Request::ListMembers,
+        );
+        fixture.send_response(&Response::Members(MemberList {
+            enclave_key: NodeKey([7; 32]),
+            certificate: Some(if is_own { fixture.certificate.clone() } else { other_certificate }),
+            listen_addresses: Vec::new(),
+            members: Vec::new(),
+            ended: Vec::new(),
+        }));
+        assert_eq!(fixture.enclave.state.lock().attestation_time.is_some(), is_own);
+        assert!(!fixture.was_killed());
+    }
 }
 
 #[test]
