@@ -281,3 +281,37 @@ fn a_level_shortens_the_backoff_that_an_undecodable_entry_has_left() {
     assert_eq!(script.count_holders(version), SLOT_COUNT);
     attach_with_read_quorum(&mut script);
 }
+
+/// The level needs the spares of two entries, until a delayed notice makes the first one stable.
+#[test]
+fn a_level_asks_again_at_once_when_stable_shortens_its_range() {
+    use ramvault_protocol::message::Body;
+
+    let mut script = Script::start();
+    let (writer, member) = (script.writer, script.founders[12]);
+    script.hold_messages(move |envelope| {
+        envelope.to == member
+            && (envelope.get_kind() == MessageKind::Status
+                || envelope.get_kind() == MessageKind::CatchUpReply)
+    });
+    script.hold_messages(|envelope| match &envelope.message.body {
+        Body::Write(write) => write.entries.is_empty(),
+        body => matches!(body, Body::CatchUp { .. }),
+    });
+    script.write(writer, SECTOR, V2);
+    let first_version = script.get_commit(0);
+    script.write(writer, 1, V2);
+    script.run_for(std::time::Duration::from_millis(30));
+    script.begin_attach(0);
+    let has_request = |cluster: &ramvault_harness::simulator::Cluster, expected| {
+        let mut requests = cluster.iter_held().filter(|held| held.from == member);
+        requests.any(|held| matches!(held.message.body, Body::CatchUp { after, .. } if after == expected))
+    };
+    script.wait_until("the member asks for both spares", |cluster| {
+        has_request(cluster, first_version.previous())
+    });
+    script.deliver_held(|held| held.to == member && held.from == writer);
+    assert_eq!(script.get_status(member).stable, first_version);
+    script.run_for(std::time::Duration::from_millis(1));
+    assert!(has_request(&script, first_version), "the member waits for the writer, although it is sealed");
+}
