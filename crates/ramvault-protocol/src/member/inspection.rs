@@ -45,7 +45,11 @@ impl Member {
     }
 
     /// Visits every written cell and every buffered shard, and checks the cells' tags.
+    /// A retired member has none, because its enclave drops it.
     pub fn visit_shards<'a>(&'a self, mut visit: impl FnMut(HeldShard<'a>)) {
+        if self.role == super::Role::Retired {
+            return;
+        }
         let storage = &self.storage;
         let get_shard_index =
             |slot: Slot, is_spare| slot.index() + usize::from(is_spare) * self.geometry.slot_count();

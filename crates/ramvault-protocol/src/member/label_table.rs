@@ -132,9 +132,4 @@ impl LabelTable {
         self.lacking_count -= usize::from(entry.1.lacks_label());
         *entry = (version, state);
     }
-
-    pub fn wipe(&mut self) {
-        self.states.clear();
-        wipe(&mut self.bytes);
-    }
 }

@@ -19,10 +19,6 @@ impl Spares {
         Self { blocks: BTreeMap::new(), count: 0, removal_step }
     }
 
-    pub fn clear(&mut self) {
-        *self = Self::new(self.removal_step);
-    }
-
     pub fn len(&self) -> usize {
         self.count
     }

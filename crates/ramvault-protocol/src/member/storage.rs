@@ -533,21 +533,6 @@ impl Storage {
         });
         committed.chain(provisional)
     }
-
-    pub fn wipe(&mut self) {
-        self.roll_back();
-        self.spares.clear();
-        self.labels.wipe();
-        // Writing to an untouched page would make the kernel allocate it.
-        let cells = (*self.table).as_mut().chunks_exact_mut(self.cell_bytes);
-        for (sector, (cell, counter)) in (0..).map(SectorIndex).zip(cells.zip(&mut self.counters)) {
-            if *counter != UNWRITTEN_COUNTER || !cell::has_zero_header(cell) {
-                wipe(cell);
-                self.headers.set(sector, None, false);
-                *counter = UNWRITTEN_COUNTER;
-            }
-        }
-    }
 }
 
 /// `None` is a cell that failed its check.
