@@ -342,6 +342,23 @@ pub struct OwnerQuery {
     pub stamp: u64,
 }
 
+impl Message {
+    /// For a reply with shards, returns a version through which no write has replaced any of them.
+    pub fn get_shard_version(&self) -> Option<Version> {
+        match &self.body {
+            Body::FetchReply { progress, shards, .. }
+            | Body::CatchUpReply { progress, shards, .. }
+            | Body::PartialCatchUpReply { progress, shards, .. }
+            | Body::RefillReply { progress, shards, .. } => {
+                (!shards.is_empty()).then_some(progress.last.min(progress.commit))
+            }
+            // A joiner's `last` does not cover its retained table.
+            Body::FetchDeclined { progress, shards, .. } => (!shards.is_empty()).then_some(progress.applied),
+            _ => None,
+        }
+    }
+}
+
 impl Body {
     /// Returns the first protocol version that has this message. An earlier session drops it.
     fn get_min_version(&self) -> u16 {

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use ramvault_codec::SecretBytes;
+use ramvault_protocol::Version;
 
 use crate::record::{ChannelId, Header};
 
@@ -20,7 +21,8 @@ const QUANTUM_BYTES: usize = 16 << 10;
 struct Queue {
     /// `ChannelId::NONE` for the control records.
     channel: ChannelId,
-    records: VecDeque<SecretBytes>,
+    /// Each with its [`Message::get_shard_version`](ramvault_protocol::Message::get_shard_version).
+    records: VecDeque<(SecretBytes, Option<Version>)>,
     charged_bytes: usize,
     credit_bytes: usize,
 }
@@ -58,14 +60,27 @@ impl Backlog {
         parts.iter().for_each(|part| record.extend_from_slice(part));
         queue.charged_bytes += record.len() + ALLOCATION_BYTES;
         self.charged_bytes += record.len() + ALLOCATION_BYTES;
-        queue.records.push_back(record);
+        queue.records.push_back((record, None));
         true
+    }
+
+    /// Has no effect unless `channel` has a record.
+    pub(crate) fn set_last_shard_version(&mut self, channel: ChannelId, version: Option<Version>) {
+        let queue = self.queues.iter_mut().find(|queue| queue.channel == channel);
+        if let Some((_, last_version)) = queue.and_then(|queue| queue.records.back_mut()) {
+            *last_version = version;
+        }
+    }
+
+    pub(crate) fn find_oldest_shard_version(&self, channel: ChannelId) -> Option<Version> {
+        let queue = self.queues.iter().find(|queue| queue.channel == channel)?;
+        queue.records.iter().find_map(|&(_, version)| version)
     }
 
     pub(crate) fn pop_record(&mut self) -> Option<SecretBytes> {
         loop {
             let queue = self.queues.front_mut()?;
-            let record_bytes = queue.records[0].len();
+            let record_bytes = queue.records[0].0.len();
             if queue.channel != ChannelId::NONE && queue.credit_bytes < record_bytes {
                 queue.credit_bytes += QUANTUM_BYTES;
                 self.queues.rotate_left(1);
@@ -74,7 +89,7 @@ impl Backlog {
             queue.credit_bytes = queue.credit_bytes.saturating_sub(record_bytes);
             queue.charged_bytes -= record_bytes + ALLOCATION_BYTES;
             self.charged_bytes -= record_bytes + ALLOCATION_BYTES;
-            let record = queue.records.pop_front();
+            let record = queue.records.pop_front().map(|(record, _)| record);
             if queue.records.is_empty() {
                 self.queues.pop_front();
             }

@@ -8,7 +8,7 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use ramvault_channel::Refusal;
-use ramvault_protocol::{Message, NodeKey, Peer, Release, Slot, Timestamp, Transmit};
+use ramvault_protocol::{Message, NodeKey, Peer, Release, Slot, Timestamp, Transmit, Version};
 
 use self::reachability::DialTest;
 use self::routing::Route;
@@ -164,6 +164,15 @@ impl<State: Deref<Target = EndpointState>, Shared: Deref<Target = SharedState>> 
             frames.any(|(time, is_incomplete)| is_incomplete && now < time + PARTIAL_FRAME_TIMEOUT)
         };
         self.state.routes.iter().filter(is_sending).map(|route| route.key)
+    }
+
+    /// Returns the lowest [`Message::get_shard_version`] of the messages that wait for a full socket.
+    pub fn find_oldest_shard_version(&self) -> Option<Version> {
+        self.state
+            .routes
+            .iter()
+            .filter_map(|route| self.shared.links.find_oldest_shard_version(route.channel))
+            .min()
     }
 
     /// Returns the endpoint's totals. The transport's first endpoint also reports those of the sessions, so that a

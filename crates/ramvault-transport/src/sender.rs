@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ramvault_channel::{LENGTH_BYTES, MAX_FRAME_BYTES, Sealer};
 use ramvault_codec::SecretBytes;
-use ramvault_protocol::Message;
+use ramvault_protocol::{Message, Version};
 use socket2::{Domain, Socket};
 
 use crate::TransportCounters;
@@ -123,7 +123,15 @@ impl SendHalf {
     /// Like `queue_record`. It also drops a message that the session's version cannot express.
     pub(crate) fn queue_message(&mut self, header: Header, message: &Message) -> bool {
         let Some((_, version)) = self.sealer else { return false };
-        self.queue_record(header, |output| message.encode_head(version, output))
+        let is_queued = self.queue_record(header, |output| message.encode_head(version, output));
+        if is_queued && !self.backlog.is_empty() {
+            self.backlog.set_last_shard_version(header.sender, message.get_shard_version());
+        }
+        is_queued
+    }
+
+    pub(crate) fn find_oldest_shard_version(&self, channel: ChannelId) -> Option<Version> {
+        self.backlog.find_oldest_shard_version(channel)
     }
 
     /// `write_body` appends the head of the body and returns its tail. Returns false if the record was dropped.

@@ -104,6 +104,9 @@ impl LaneMember {
             let (segment, epoch) = (record.segment.0, record.get_epoch());
             tracing::info!(%array_id, %slot, ?role, segment, epoch, "role or segment changed");
         }
+        if self.service.get_member().has_queued_reply() {
+            self.report_backlog(now, &mut endpoint);
+        }
         let mut backlog_segment = previous_segment;
         loop {
             let transmit = self.service.poll_transmit();
@@ -116,8 +119,17 @@ impl LaneMember {
             }
             let Some(transmit) = transmit else { break };
             endpoint.send(now, &transmit);
+            if transmit.message.get_shard_version().is_some() {
+                self.report_backlog(now, &mut endpoint);
+            }
         }
         (role != previous_role).then_some(role)
+    }
+
+    fn report_backlog(&mut self, now: Timestamp, endpoint: &mut EndpointMut<'_>) {
+        if self.service.get_member_mut().set_queued_version(now, endpoint.find_oldest_shard_version()) {
+            endpoint.discard_backlog();
+        }
     }
 
     pub(super) fn handle_request(

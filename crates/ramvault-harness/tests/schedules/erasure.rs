@@ -216,3 +216,22 @@ fn a_write_erases_the_old_shard_in_a_partly_decoded_range() {
     assert!(!has_joiner_shard(&script));
     script.resume_service(Written(V2));
 }
+
+#[test]
+fn erasure_waits_until_a_queued_reply_is_sent_or_wiped() {
+    for is_sent in [true, false] {
+        let mut script = Script::start();
+        let (writer, member, reply_version) = (script.writer, script.founders[5], Some(script.get_commit(0)));
+        assert!(!script.set_queued_version(member, reply_version));
+        let token = script.begin_batch(writer, &[(SECTOR, None)]);
+        for _ in 0..3 {
+            script.run_for(Duration::from_secs(1));
+            assert!(!script.set_queued_version(member, reply_version));
+        }
+        assert!(script.is_committed(writer, token));
+        assert_eq!(Some(script.get_status(script.founders[0]).stable), reply_version);
+        script.run_for(Duration::from_secs(1));
+        assert_eq!(script.set_queued_version(member, reply_version.filter(|_| !is_sent)), !is_sent);
+        script.wait_until_stable(writer);
+    }
+}

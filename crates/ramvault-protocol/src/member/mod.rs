@@ -38,6 +38,7 @@ mod refill_window;
 mod repair;
 mod replacement;
 mod replication;
+mod reply_hold;
 mod retained_table;
 mod scrub;
 mod sequence;
@@ -101,7 +102,7 @@ pub enum SetupError {
 
 /// Call [`Member::handle_message`] and [`Member::handle_timeout`] with a batch of inputs, then drain
 /// [`Member::poll_transmit`], then sleep until [`Member::poll_timeout`]. Once its role is `Retired`, send its
-/// last output and call [`Member::wipe`].
+/// last output and drop it. Its table memory and its buffers wipe themselves.
 pub struct Member {
     array_id: crate::ArrayId,
     geometry: Geometry,
@@ -176,6 +177,7 @@ pub struct Member {
     /// Messages to this member's own slot, which take the same path as a peer's.
     loopback: VecDeque<Message>,
     outbox: VecDeque<Transmit>,
+    reply_hold: reply_hold::ReplyHold,
     counters: Counters,
 }
 
@@ -257,6 +259,7 @@ impl Member {
             request_count: 0,
             loopback: VecDeque::new(),
             outbox: VecDeque::new(),
+            reply_hold: Default::default(),
             counters: Counters::default(),
         };
         member.schedule_announcement();
@@ -280,6 +283,7 @@ impl Member {
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.now = now;
+        self.reply_hold.deadline.take_if(|deadline| *deadline <= now);
         self.handle_announcement_timeout();
         if self.is_listed() {
             self.handle_replacement_timeout();
@@ -324,6 +328,7 @@ impl Member {
             self.announcer.deadline,
             self.replacement.as_ref().and_then(|replacement| replacement.deadline),
             self.peers.status_deadline,
+            self.reply_hold.deadline,
             self.get_recovery_deadline(),
             self.scrub.deadline,
             self.tag_check.as_ref().and_then(|check| check.find_deadline()),
@@ -333,6 +338,9 @@ impl Member {
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        if self.outbox.is_empty() && self.reply_hold.outbox_version.is_some() {
+            self.change_reply_hold(|hold| hold.outbox_version = None);
+        }
         let transmit = self.take_ack().or_else(|| self.outbox.pop_front());
         if transmit.is_none() {
             // The unused bytes of a message are copies from the stack, and can be part of a shard that is erased later.
@@ -574,8 +582,9 @@ impl Member {
     }
 
     fn send(&mut self, destination: Destination, body: Body) {
-        self.outbox
-            .push_back(Transmit { destination, message: Message { segment: self.record.segment, body } });
+        let message = Message { segment: self.record.segment, body };
+        self.reply_hold.outbox_version = self.reply_hold.outbox_version.or(message.get_shard_version());
+        self.outbox.push_back(Transmit { destination, message });
     }
 
     fn send_to_slot(&mut self, slot: Slot, body: Body) {

@@ -1,7 +1,7 @@
 //! Sends and receives the records of open channels.
 
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{Message, NodeKey, Timestamp};
+use ramvault_protocol::{Message, NodeKey, Timestamp, Version};
 use serde::Serialize;
 
 use super::channels::{Channel, ChannelState};
@@ -90,14 +90,23 @@ impl Links {
         self.update_link(index);
     }
 
-    /// Returns when each link of the channel last received a part of a frame, and whether that is still incomplete.
-    pub(crate) fn iter_partial_frames(&self, id: ChannelId) -> impl Iterator<Item = (Timestamp, bool)> {
+    /// Returns the channel's link and its bulk link.
+    fn iter_channel_links(&self, id: ChannelId) -> impl Iterator<Item = &Link> {
         let primary = self.find_link(id, kind::MESSAGE).and_then(|(index, _)| self.links[index].as_ref());
         let bulk = match primary {
             Some(&Link { role: Role::Primary { bulk: Some(index), .. }, .. }) => self.links[index].as_ref(),
             _ => None,
         };
-        (primary.into_iter().chain(bulk))
+        primary.into_iter().chain(bulk)
+    }
+
+    pub(crate) fn find_oldest_shard_version(&self, id: ChannelId) -> Option<Version> {
+        self.iter_channel_links(id).filter_map(|link| link.sender.find_oldest_shard_version(id)).min()
+    }
+
+    /// Returns when each link of the channel last received a part of a frame, and whether that is still incomplete.
+    pub(crate) fn iter_partial_frames(&self, id: ChannelId) -> impl Iterator<Item = (Timestamp, bool)> {
+        self.iter_channel_links(id)
             .filter_map(|link| Some((link.partial_frame_time?, link.reader.has_partial_frame())))
     }
 

@@ -106,6 +106,13 @@ impl Cluster {
         self.defer_outputs(id, std::time::Duration::ZERO);
     }
 
+    /// Tells the member the shard version of its oldest queued reply. Returns whether it wipes its send queues.
+    pub fn set_queued_version(&mut self, id: NodeId, version: Option<ramvault_protocol::Version>) -> bool {
+        let mut must_wipe = false;
+        self.call_member(id, |member, now| must_wipe = member.set_queued_version(now, version));
+        must_wipe
+    }
+
     /// Sets whether the member has a session with its owner, which the host can close at will.
     pub fn set_owner_connected(&mut self, id: NodeId, is_connected: bool) {
         self.nodes[id.0].sessions.are_signers_disconnected = !is_connected;

@@ -80,16 +80,30 @@ fn a_member_that_ends_leaves_no_shard_in_its_enclave() {
 
 #[test]
 fn erasure_covers_the_queue_for_a_replaced_member_that_does_not_read() {
+    check_erasure_of_send_queue(true);
+}
+
+/// No seal follows, so the segment's end does not wipe the queue.
+#[test]
+fn erasure_covers_the_queue_for_a_candidate_that_does_not_read() {
+    check_erasure_of_send_queue(false);
+}
+
+/// The peer that stops reading is the founder of slot 12 if `is_founder`, and otherwise a candidate for that slot.
+fn check_erasure_of_send_queue(is_founder: bool) {
     let mut group = Group::start(1);
     let (peer_key, enclave_key) = (BootKey::generate(), BootKey::generate());
     let (mut spec, public_key) =
         (group.create_volume_spec(1, SECTOR_COUNT.into()), peer_key.get_public_key());
-    spec.homes[0].founders[12] = (public_key, KEYS.create_evidence(public_key, FOUNDER_RELEASE));
+    let peer_evidence = KEYS.create_evidence(public_key, FOUNDER_RELEASE);
+    if is_founder {
+        spec.homes[0].founders[12] = (public_key, peer_evidence);
+    }
     let credential = ramvault::create_volume(&spec).unwrap();
     group.assign_founders(credential.cache().unwrap());
-    let last_enclave = group.enclaves.pop().unwrap();
+    let last_enclave = group.enclaves.pop_if(|_| is_founder);
     group.assign_founders(&credential.homes()[0]);
-    group.enclaves.push(last_enclave);
+    group.enclaves.extend(last_enclave);
     let (volume, genesis) = (group.attach_volume(&credential), &credential.homes()[0]);
     write_sectors(&volume, 0..SECTOR_COUNT.into(), 1);
     let Some(shards) = compute_shards(&mut group, genesis) else { return };
@@ -124,15 +138,28 @@ fn erasure_covers_the_queue_for_a_replaced_member_that_does_not_read() {
         send_requests(200);
         group.enclaves[0].get_status(key).transport.counters.dropped_count > 0
     });
-    let joiner_key = group.start_joiner(genesis, 12);
-    wait_until("the joiner votes", || {
-        send_requests(1);
-        group.enclaves[12].get_status(joiner_key).member.role == Role::Voter
-    });
-    for sector in 0..SECTOR_COUNT.into() {
-        send_requests(1);
-        volume.wait_erased(sector, volume.discard(sector).wait().unwrap()).wait().unwrap();
+    if is_founder {
+        let joiner_key = group.start_joiner(genesis, 12);
+        wait_until("the joiner votes", || {
+            send_requests(1);
+            group.enclaves[12].get_status(joiner_key).member.role == Role::Voter
+        });
     }
+    let discard_sector = |sector| {
+        send_requests(1);
+        (sector, volume.discard(sector).wait().unwrap())
+    };
+    let discards = Vec::from_iter((0..SECTOR_COUNT.into()).map(discard_sector));
+    std::thread::scope(|scope| {
+        let erasure = scope.spawn(|| {
+            let calls = discards.iter().map(|&(sector, version)| volume.wait_erased(sector, version));
+            Vec::from_iter(calls).into_iter().for_each(|call| call.wait().unwrap())
+        });
+        wait_until("the sectors are erased", || {
+            send_requests(1);
+            erasure.is_finished()
+        });
+    });
     let memory = group.enclaves[0].open_memory(key, genesis.geometry).unwrap();
     let mappings = dump_memory(&group.enclaves[0], &memory);
     assert!(!has_match(&create_searcher(&shards), &mappings), "a member's queue has a shard");
