@@ -6,7 +6,7 @@
 
 **Cause.** A pause ended the session of the two members. A successor advertises its slot's address while the incumbent still listens there. Each member had accepted a session from the other's successor, so `find_link` saw a session at that address and requested no dial. With one successor, its incumbent redials, which hid the bug.
 
-**Fix.** Only a dialed session shows which enclave listens at an address. If a slot has only accepted ones there, and messages to one of its keys have found no session for 2 s, the node dials the address. The delay keeps an ordinary restart or handover free of extra handshakes. No message changes, and one member of the pair with this rule is enough. Two enclaves of earlier releases can still stall their own upgrade.
+**Fix.** Only a dialed session shows which enclave listens at an address. If a slot has only accepted ones there, and messages to one of its keys have found no session for 2 s, the node dials the address. The delay keeps an ordinary restart or handover free of extra handshakes. No message changes, and one member of the pair with this rule is enough. Two enclaves of 0.1.0 or 0.2.0 can still stall their upgrade to 0.3.0, which has the rule.
 
 **Cost.** While a member sends to an exited enclave whose address another has taken, it dials that address at most every 2 s. The first dial can replace their session, which can drop messages in transit.
 
