@@ -2,12 +2,15 @@
 //!
 //! Slot `i` has shard `i` and shard `slot_count + i`. Any `data_count` distinct shards decode a stripe.
 
+mod run;
+
 use std::collections::BTreeMap;
 
 use rusty_erasure::Matrix;
 use rusty_erasure::kernel::Kernels;
 use smallvec::SmallVec;
 
+pub use self::run::VerifiedRun;
 use crate::{Geometry, SecretBytes, StripeId, VerifiedStripe, wipe};
 
 const MAX_SHARDS: usize = 2 * Geometry::MAX_SLOTS;
@@ -90,14 +93,17 @@ impl ErasureCode {
     /// # Panics
     /// If `shard_index` is not below `2 * slot_count`, or a length does not match the geometry.
     pub fn encode_shard(&self, stripe: &VerifiedStripe, shard_index: usize, output: &mut [u8]) {
-        assert_eq!(output.len(), self.geometry.shard_bytes(), "output must hold one shard");
+        self.combine_data_shards(&self.split_stripe(stripe), shard_index, output);
+    }
+
+    fn combine_data_shards(&self, data_shards: &[&[u8]], shard_index: usize, output: &mut [u8]) {
+        assert_eq!(output.len(), data_shards[0].len(), "output must have the length of a data shard");
         match shard_index.checked_sub(self.geometry.data_count()) {
-            None => output.copy_from_slice(&stripe.as_bytes()[shard_index * output.len()..][..output.len()]),
+            None => output.copy_from_slice(data_shards[shard_index]),
             Some(parity_row) => {
-                let sources = self.split_stripe(stripe);
-                let row_bytes = sources.len() * self.kernels.table_bytes;
+                let row_bytes = data_shards.len() * self.kernels.table_bytes;
                 let tables = &self.parity_tables[parity_row * row_bytes..][..row_bytes];
-                (self.kernels.encode)(tables, &sources, &mut [output]);
+                (self.kernels.encode)(tables, data_shards, &mut [output]);
             }
         }
     }
@@ -107,16 +113,7 @@ impl ErasureCode {
     ///
     /// Ignores a shard whose index is out of range or repeated, or whose length is wrong.
     pub fn decode(&mut self, id: StripeId, shards: &[(usize, &[u8])]) -> Result<VerifiedStripe, DecodeError> {
-        let mut shards_by_index: [&[u8]; MAX_SHARDS] = [&[]; MAX_SHARDS];
-        let mut available: ShardMask = 0;
-        for &(index, bytes) in shards {
-            let is_valid =
-                index < 2 * self.geometry.slot_count() && bytes.len() == self.geometry.shard_bytes();
-            if is_valid && available & (1 << index) == 0 {
-                available |= 1 << index;
-                shards_by_index[index] = bytes;
-            }
-        }
+        let (shards_by_index, available) = self.index_shards(shards, self.geometry.shard_bytes());
         let sources = self.select_sources(available).ok_or(DecodeError::TooFewShards {
             available: available.count_ones() as usize,
             required: self.geometry.data_count(),
@@ -128,6 +125,24 @@ impl ErasureCode {
             .into_iter()
             .find_map(|sources| self.decode_sources(id, &shards_by_index, sources))
             .ok_or(DecodeError::ChecksumMismatch)
+    }
+
+    /// Returns the usable `shards`, which have `byte_count` bytes, by their index, and the set of those indices.
+    fn index_shards<'a>(
+        &self,
+        shards: &[(usize, &'a [u8])],
+        byte_count: usize,
+    ) -> ([&'a [u8]; MAX_SHARDS], ShardMask) {
+        let mut shards_by_index: [&[u8]; MAX_SHARDS] = [&[]; MAX_SHARDS];
+        let mut available: ShardMask = 0;
+        for &(index, bytes) in shards {
+            let is_valid = index < 2 * self.geometry.slot_count() && bytes.len() == byte_count;
+            if is_valid && available & (1 << index) == 0 {
+                available |= 1 << index;
+                shards_by_index[index] = bytes;
+            }
+        }
+        (shards_by_index, available)
     }
 
     /// Wipes `stripe` and keeps its memory, which saves the next decode an allocation.
@@ -197,14 +212,24 @@ impl ErasureCode {
                 output.copy_from_slice(shards_by_index[index]);
             }
         }
-        if !missing_outputs.is_empty() {
+        self.compute_missing_shards(shards_by_index, sources, &mut missing_outputs);
+        drop(missing_outputs);
+        VerifiedStripe::verify_checksum(id, bytes)
+    }
+
+    /// Writes the data shards that `sources` lacks to `outputs`, in ascending order.
+    fn compute_missing_shards(
+        &mut self,
+        shards_by_index: &[&[u8]; MAX_SHARDS],
+        sources: ShardMask,
+        outputs: &mut [&mut [u8]],
+    ) {
+        if !outputs.is_empty() {
             let mut inputs = Sources::new();
             iterate_bits(sources).for_each(|index| inputs.push(shards_by_index[index]));
             let encode = self.kernels.encode;
-            encode(self.get_decode_plan(sources), &inputs, &mut missing_outputs);
+            encode(self.get_decode_plan(sources), &inputs, outputs);
         }
-        drop(missing_outputs);
-        VerifiedStripe::verify_checksum(id, bytes)
     }
 
     fn get_decode_plan(&mut self, sources: ShardMask) -> &[u8] {

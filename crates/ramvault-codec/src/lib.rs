@@ -17,7 +17,7 @@ mod tag;
 
 pub use cipher::{DataKey, DecryptError, SectorCipher};
 pub use derivation::{KeyPurpose, derive_key};
-pub use erasure::{DecodeError, ErasureCode};
+pub use erasure::{DecodeError, ErasureCode, VerifiedRun};
 pub use geometry::{Geometry, GeometryError};
 pub use header::{EncryptedHeader, HeaderCipher};
 pub use secret::{SecretBytes, rely_on_zeroing_allocator, wipe};

@@ -45,8 +45,7 @@ impl VerifiedStripe {
     }
 
     pub(crate) fn verify_checksum(id: StripeId, bytes: SecretBytes) -> Option<Self> {
-        let (contents, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
-        (compute_checksum(id, contents) == *checksum).then_some(Self(bytes))
+        has_valid_checksum(id, &bytes).then_some(Self(bytes))
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -56,6 +55,10 @@ impl VerifiedStripe {
     pub(crate) fn into_bytes(self) -> SecretBytes {
         self.0
     }
+}
+
+pub(crate) fn has_valid_checksum(id: StripeId, stripe: &[u8]) -> bool {
+    stripe.split_last_chunk().is_some_and(|(contents, checksum)| compute_checksum(id, contents) == *checksum)
 }
 
 fn compute_checksum(id: StripeId, contents: &[u8]) -> [u8; CHECKSUM_BYTES] {

@@ -1,5 +1,7 @@
 //! Collects a read quorum's shards and decodes them. Reads, refill, repair and scrub all use it.
 
+mod run;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

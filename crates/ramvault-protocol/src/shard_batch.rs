@@ -1,6 +1,7 @@
 //! One slot's shards of several sectors, as they travel in entries, fetches, catch-up and refill.
 
 use std::fmt;
+use std::ops::Range;
 
 use ramvault_codec::{EncryptedHeader, Geometry, SecretBytes, wipe};
 use serde::{Deserialize, Serialize};
@@ -270,6 +271,48 @@ impl ShardBatch {
     ) -> &mut [u8] {
         self.push_item(sector, version, DATA | HAS_PRIMARY | if has_spare { HAS_SPARE } else { 0 });
         self.bytes.append_zeroed(geometry.shard_bytes() * (1 + usize::from(has_spare)))
+    }
+
+    /// Appends the writes of `source` at `indexes`, each with a primary, and returns the space for those.
+    pub(crate) fn reserve_primaries(
+        &mut self,
+        geometry: Geometry,
+        source: &Self,
+        indexes: Range<usize>,
+    ) -> &mut [u8] {
+        let offsets = (self.bytes.len()..).step_by(geometry.shard_bytes());
+        for (index, offset) in indexes.clone().zip(offsets) {
+            self.set_header(self.len(), source.get_header(index));
+            let item = Item { offset, kind: DATA | HAS_PRIMARY, ..source.get_item(index) };
+            self.items.extend_from_slice(&item.to_bytes());
+        }
+        self.bytes.append_zeroed(indexes.len() * geometry.shard_bytes())
+    }
+
+    /// Counts the first items of `indexes` that have the version and header of `other`'s, and only a primary, which
+    /// follows the previous one.
+    pub(crate) fn count_matching_primaries(
+        &self,
+        geometry: Geometry,
+        other: &Self,
+        indexes: Range<usize>,
+    ) -> usize {
+        let mut next_offset = None;
+        let is_match = |&index: &usize| {
+            let Item { version, offset, kind, .. } = self.get_item(index);
+            let end = offset + geometry.shard_bytes();
+            kind == DATA | HAS_PRIMARY
+                && next_offset.replace(end).is_none_or(|expected| offset == expected)
+                && end <= self.bytes.len()
+                && version == other.get_item(index).version
+                && self.get_header(index) == other.get_header(index)
+        };
+        indexes.take_while(is_match).count()
+    }
+
+    /// Panics unless [`Self::count_matching_primaries`] counts all of `indexes`.
+    pub(crate) fn get_primaries(&self, geometry: Geometry, indexes: Range<usize>) -> &[u8] {
+        &self.bytes[self.get_item(indexes.start).offset..][..indexes.len() * geometry.shard_bytes()]
     }
 
     /// Panics unless `index < self.len()`.

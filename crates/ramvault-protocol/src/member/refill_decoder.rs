@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ramvault_codec::Geometry;
+use ramvault_codec::{Geometry, SecretBytes};
 
 use super::Member;
 use super::fetch::{GatherTask, Purpose};
@@ -124,19 +124,29 @@ impl Member {
     pub(super) fn decode_refill_sectors(
         &mut self,
         task: &GatherTask,
-        indexes: Range<usize>,
+        mut indexes: Range<usize>,
         is_final: bool,
         replies: &mut [RefillReply],
     ) -> Option<()> {
         let has_candidates = replies.iter().any(|reply| reply.candidate_key.is_some());
-        // Each stripe is used and erased before the next, so that it stays in the CPU's first cache.
-        for index in indexes {
+        // A version above `position` is not decoded, and one above `stable` needs its spare.
+        let (position, mut buffer) = (task.gather.request.position, SecretBytes::default());
+        let max_run_version =
+            if self.geometry.has_spares() { position.min(self.sequence.stable()) } else { position };
+        while let Some(index) = indexes.next() {
+            if let Some(run) =
+                task.gather.decode_run(&mut self.code, index..indexes.end, max_run_version, &mut buffer)
+            {
+                for RefillReply { slot, shards, .. } in replies.iter_mut() {
+                    run.encode_primaries(&task.gather, &self.code, *slot, shards);
+                }
+                indexes.start = run.indexes.end;
+                continue;
+            }
             task.gather.prefetch_shards(index + 1);
             let resolution = match task.resolve_sector(&mut self.code, index, is_final)? {
                 // A joiner gets such a version from the writer. A candidate repairs it if this fails too.
-                Resolution::Undecodable(version)
-                    if has_candidates && version > task.gather.request.position =>
-                {
+                Resolution::Undecodable(version) if has_candidates && version > position => {
                     task.gather.decode(&mut self.code, index, version)
                 }
                 resolution => resolution,
