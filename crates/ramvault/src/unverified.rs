@@ -1,13 +1,13 @@
 //! Inspects, lists and accepts the sectors that a restore could not prove current.
 
 use std::collections::VecDeque;
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 
 use ramvault_protocol::volume::{Acceptance, Operation as VolumeOperation, Outcome, UpdateDecision};
 
 use crate::operation::extract_sector;
 use crate::sector::copy_to_body;
-use crate::{Error, InvalidArgument, Operation, Sector, Version, Volume};
+use crate::{Error, Operation, Sector, Version, Volume};
 
 const MAX_OPEN_CALLS: usize = 4_096;
 /// A pass over many sectors takes at most 1 / this of `max_open_operations`.
@@ -55,11 +55,8 @@ impl Volume {
     /// Accepts every unverified sector in `sectors` **without a check**, and returns their number. It skips lost sectors.
     ///
     /// After an error, some are accepted, and the same call continues.
-    pub async fn accept_range(&self, sectors: Range<u64>) -> Result<u64, Error> {
-        let (capacity, mut accepted_count) = (self.capacity(), 0);
-        if sectors.end > capacity && !sectors.is_empty() {
-            return Err(InvalidArgument::SectorOutOfRange { sector: sectors.end - 1, capacity }.into());
-        }
+    pub async fn accept_sectors(&self, sectors: impl IntoIterator<Item = u64>) -> Result<u64, Error> {
+        let mut accepted_count = 0;
         let create_operation = |sector| {
             VolumeOperation::Accept(
                 Acceptance { sector, expected_version: None, decision: UpdateDecision::Keep }.into(),
@@ -96,7 +93,7 @@ impl Volume {
     /// sector of a volume that nothing was imported into.
     async fn visit_restored_sectors(
         &self,
-        sectors: Range<u64>,
+        sectors: impl IntoIterator<Item = u64>,
         create_operation: impl Fn(u64) -> VolumeOperation,
         mut handle_outcome: impl FnMut(u64, Outcome) -> ControlFlow<()>,
     ) -> Result<(), Error> {
@@ -107,7 +104,7 @@ impl Volume {
         let window =
             (attachment.options.max_open_operations / OPEN_OPERATIONS_DIVISOR).clamp(1, MAX_OPEN_CALLS);
         let submit = |sector| Operation::new(self.submit(Ok(create_operation(sector))), Some);
-        let mut new_calls = sectors.map(|sector| (sector, submit(sector)));
+        let mut new_calls = sectors.into_iter().map(|sector| (sector, submit(sector)));
         let mut calls: VecDeque<_> = new_calls.by_ref().take(window).collect();
         while let Some((sector, call)) = calls.pop_front() {
             let result = match call.await {

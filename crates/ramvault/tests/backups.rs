@@ -204,7 +204,7 @@ fn a_restored_sector_refuses_every_call_until_it_is_accepted() {
     assert_eq!(volume.accept(0, Version::UNWRITTEN).wait(), Ok(Version::UNWRITTEN));
     volume.accept_as(4, Version::UNWRITTEN, Some(b"corrected")).wait().unwrap();
     volume.write(3, b"replaced").wait().unwrap();
-    assert_eq!(block_on(volume.accept_range(0..CAPACITY)), Ok(CAPACITY - 4));
+    assert_eq!(block_on(volume.accept_sectors(0..CAPACITY)), Ok(CAPACITY - 4));
 
     let successor = attach(&target, create_uncached_options());
     assert_eq!(block_on(successor.list_unverified_sectors(0, 10)).unwrap(), []);

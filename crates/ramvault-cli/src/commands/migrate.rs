@@ -16,6 +16,7 @@ use ramvault::{
 use ramvault_host::{Cluster, ClusterDirectory, LifecycleState};
 use ramvault_protocol::volume::ArrayName;
 
+pub(super) use self::sector_list::load_sector_list;
 use self::sector_list::{load_discard_list, save_sector_list};
 use crate::arguments::{AttachArguments, ClusterArguments};
 use crate::output::write_output;

@@ -1,5 +1,6 @@
 //! One module per command, each with `Arguments` and `run`.
 
+mod accept;
 mod assign_standbys;
 mod bench;
 mod chaos;
@@ -14,6 +15,7 @@ mod down;
 mod host;
 mod keygen;
 mod list_lost;
+mod list_unverified;
 mod migrate;
 mod move_slots;
 mod nbd;
@@ -40,13 +42,17 @@ pub enum Command {
     /// Show each array's state; fails unless all are healthy
     Status(status::Arguments),
     /// Print a sector's 4,096 bytes
-    Read(sector::Arguments),
+    Read(sector::ReadArguments),
     /// Write standard input to a sector, padded with zeros; refuses an empty input
     Write(sector::Arguments),
     /// Delete a sector's data
     Discard(sector::Arguments),
     /// Print the sectors whose last write is lost, one per line
     ListLost(list_lost::Arguments),
+    /// Print the sectors that a restore could not prove current, one per line
+    ListUnverified(list_unverified::Arguments),
+    /// Let unverified sectors serve as they are, although they may be outdated
+    Accept(accept::Arguments),
     /// Measure a verified load; fills the volume, and refuses one with other data
     Bench(bench::Arguments),
     /// Serve the volume as a Network Block Device on a Unix socket
@@ -106,6 +112,8 @@ impl Command {
             Self::Write(arguments) => sector::run_write(arguments),
             Self::Discard(arguments) => sector::run_discard(arguments),
             Self::ListLost(arguments) => list_lost::run(arguments),
+            Self::ListUnverified(arguments) => list_unverified::run(arguments),
+            Self::Accept(arguments) => accept::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Nbd(arguments) => nbd::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),

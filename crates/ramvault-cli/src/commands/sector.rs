@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use ramvault::{Error, Options, SECTOR_BYTES, SectorState, Volume, block_on};
 
 use crate::arguments::AttachArguments;
@@ -23,10 +23,29 @@ pub struct Arguments {
     attach: AttachArguments,
 }
 
+#[derive(clap::Args)]
+pub struct ReadArguments {
+    /// Also print a sector that a restore could not prove current
+    #[arg(long)]
+    unverified: bool,
+
+    #[command(flatten)]
+    sector: Arguments,
+}
+
 /// Prints 4,096 bytes. A sector without data is zeros, and standard error says which kind it is.
-pub fn run_read(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_read(ReadArguments { unverified, sector: arguments }: ReadArguments) -> anyhow::Result<()> {
     check_standard_output()?;
-    let sector = run_operation(&arguments, |volume, sector| volume.read(sector).wait())?;
+    let sector = run_operation(&arguments, |volume, sector| {
+        if unverified { volume.inspect(sector) } else { volume.read(sector) }.wait()
+    })?;
+    if sector.is_unverified() {
+        eprintln!(
+            "sector {} is unverified, and had version {} in its backup",
+            arguments.sector,
+            sector.version()
+        );
+    }
     match sector.state() {
         SectorState::Unwritten => eprintln!("sector {} was never written", arguments.sector),
         SectorState::Discarded => eprintln!("sector {} is discarded", arguments.sector),
@@ -80,5 +99,10 @@ fn run_operation<T>(
     let result = submit(&volume, sector);
     // A failed close changes no result.
     block_on(volume.close()).ok();
-    Ok(result?)
+    result.map_err(|error| match error {
+        Error::Unverified { .. } => anyhow!(
+            "{error}; check it with `ramvault read --unverified {sector}`, and then run `ramvault accept {sector}`"
+        ),
+        error => error.into(),
+    })
 }

@@ -14,6 +14,7 @@ mod preload;
 mod random_schedules;
 mod routing;
 mod scenarios;
+mod snapshots;
 mod takeover;
 mod update_many;
 mod world;

@@ -27,7 +27,7 @@ pub fn load_discard_list(path: &Path, target_directory: &ClusterDirectory) -> Re
     Ok(sectors)
 }
 
-fn load_sector_list(path: &Path) -> Result<BTreeSet<u64>> {
+pub fn load_sector_list(path: &Path) -> Result<BTreeSet<u64>> {
     let load_sectors = || -> Result<_> {
         let mut sectors = BTreeSet::new();
         for (line_number, line) in (1..).zip(BufReader::new(std::fs::File::open(path)?).lines()) {

@@ -70,6 +70,10 @@ impl ReferenceLog {
         Version(self.committed.len() as u64)
     }
 
+    pub fn iter_plaintexts(&self) -> impl Iterator<Item = &Plaintext> {
+        self.committed.iter().flat_map(|entry| &entry.writes).filter_map(|write| write.plaintext.as_ref())
+    }
+
     pub fn get_entry(&self, version: Version) -> Option<&CommittedEntry> {
         self.committed.get((version.0 as usize).checked_sub(1)?)
     }

@@ -7,6 +7,7 @@ mod online;
 mod recovery;
 mod refusals;
 mod replacement;
+mod restore;
 mod retirement;
 mod signer;
 mod testbed;

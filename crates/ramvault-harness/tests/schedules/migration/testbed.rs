@@ -160,7 +160,12 @@ impl Testbed {
     pub fn run_step(&mut self) {
         self.executor.run_step();
         let world = self.executor.world.borrow();
-        for (volume, arrays) in world.arrays.iter().enumerate() {
+        // A restore retires nothing.
+        let restore_id = Some(world.volumes[SOURCE].id.derive_restore_id());
+        let volumes = world.arrays.iter().enumerate();
+        for (volume, arrays) in
+            volumes.filter(|&(volume, _)| world.volumes[volume].import_source != restore_id)
+        {
             for &array in arrays {
                 if let Lifecycle::Importing { .. } = world.cluster.get_record(array).lifecycle {
                     self.imported_arrays.insert(array);

@@ -78,6 +78,7 @@ impl World {
         let (index, cluster) = (self.volumes.len() as u8, &mut self.cluster);
         let body_bytes = cluster.get_config().geometry.body_bytes();
         let layout = VolumeLayout::new(capacity, home_count, LINE_COUNT, body_bytes, [index; 16]).unwrap();
+        let layout = layout.with_imports(import_source.is_some());
         self.volumes.push(VolumeDescription { id: VolumeId(ArrayId([index; 32])), layout, import_source });
         let home_sector_count = compute_home_sector_count(capacity, home_count).unwrap();
         let sector_counts = std::iter::repeat_n(home_sector_count, home_count).chain([LINE_COUNT]);

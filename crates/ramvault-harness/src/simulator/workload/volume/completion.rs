@@ -37,6 +37,9 @@ impl VolumeWorkload {
         let Completion { context: (request, start), result } = completion;
         let signer = &mut self.signers[index];
         cluster.trace(format_args!("signer {:?} completes {request:?}: {result:?}", signer.writers[0]));
+        if let Request::Backup(request) = request {
+            return self.handle_backup_result(cluster, index, request, &start, result);
+        }
         if let Request::BeginUpdate { update_index } = request {
             let position = signer.updates.iter().position(|update| update.update_index == update_index);
             let position = position.expect("an update's input arrives once");
@@ -125,6 +128,8 @@ impl VolumeWorkload {
             }
             (Request::WaitErased { sector, version }, Ok(Outcome::Erased)) => {
                 self.erased_below[sector as usize] = version.max(self.erased_below[sector as usize]);
+                let erased_below = self.signers[index].backups.erased_below.entry(sector).or_default();
+                *erased_below = version.max(*erased_below);
                 self.check_erasure(cluster);
                 self.coverage.add("erasures", 1);
             }

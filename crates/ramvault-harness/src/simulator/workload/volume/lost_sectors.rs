@@ -70,6 +70,6 @@ impl VolumeWorkload {
     }
 }
 
-fn is_tombstone(header: [u8; 16]) -> bool {
+pub(super) fn is_tombstone(header: [u8; 16]) -> bool {
     u128::from_le_bytes(header) >> 127 == 1
 }

@@ -1,5 +1,6 @@
 //! Signers that call a volume: transfers that conserve the total balance, and every other operation.
 
+mod backups;
 mod completion;
 mod history;
 mod lost_sectors;
@@ -15,6 +16,7 @@ use ramvault_protocol::volume::{
 };
 use ramvault_protocol::{ArrayEvent, Label, StoredValue, Timestamp};
 
+use self::backups::Backups;
 use self::history::{VolumeHistory, Wallet};
 use self::signer::{OpenUpdate, Request, Signer, Start};
 use super::{Redundancy, Workload};
@@ -48,6 +50,7 @@ pub(in crate::simulator) struct VolumeWorkload {
     /// The sectors below this are accounts, whose balances sum to 0. The others take any write.
     account_count: u64,
     history: VolumeHistory,
+    backups: Backups,
     /// The last version and balance that any caller saw of each sector. Conditional writes expect it.
     known: Vec<(VolumeVersion, i64)>,
     /// For each sector, the version below which `wait_erased` has reported everything erased.
@@ -89,9 +92,11 @@ impl VolumeWorkload {
             (Action::WaitErased, if shape.config.max_open_operations <= 2 { 12 } else { 1 }),
             (Action::AdvanceClock, 1),
         ];
+        let mut config = shape.config.clone();
         Self {
+            backups: Backups::new(seed, &mut config),
             layout: layout.expect("the shape is valid"),
-            config: shape.config.clone(),
+            config,
             signers: Vec::new(),
             has_standbys: seed.is_multiple_of(4),
             action_weights: base_weights
@@ -262,7 +267,7 @@ impl VolumeWorkload {
 
     fn drain_signer(&mut self, cluster: &mut Cluster, index: usize) {
         loop {
-            self.signers[index].forward_commands(cluster);
+            self.signers[index].forward_commands(cluster, &mut self.backups);
             let Some(completion) = self.signers[index].volume.poll_completion() else { break };
             self.handle_completion(cluster, index, completion);
         }
@@ -312,6 +317,7 @@ impl Workload for VolumeWorkload {
         let index = self.random.draw_index(self.signers.len());
         for _ in 0..self.random.draw_in_range(1..=3) {
             self.submit_operation(cluster, index);
+            self.submit_backup_step(cluster, index);
             self.finish_updates(cluster, index, 0.7);
             self.drain_signer(cluster, index);
         }
@@ -364,6 +370,9 @@ impl Workload for VolumeWorkload {
             self.start_signer(cluster);
             return Some("a signer attaches");
         };
+        if self.start_final_offer(cluster, index) {
+            return Some("an offer of copies ends");
+        }
         // One operation at a time. A refused one is repeated, because its limits can be very small.
         self.may_time_out =
             redundancy == Redundancy::Degraded || self.config.operation_timeout <= MAX_RETRY_INTERVAL;
@@ -386,6 +395,9 @@ impl Workload for VolumeWorkload {
                 return Some("the background load ends");
             }
             _ => {
+                if !self.advance_final_scan(cluster, index) {
+                    return Some("a scan ends");
+                }
                 let total: i64 =
                     self.known[..self.account_count as usize].iter().map(|&(_, balance)| balance).sum();
                 let has_skipped_sector = std::mem::take(&mut self.has_skipped_sector);
@@ -425,6 +437,8 @@ impl Workload for VolumeWorkload {
     fn finish(&mut self, cluster: &Cluster, coverage: &mut Coverage) {
         self.history.check_conditional_writes();
         self.check_erasure(cluster);
+        self.check_scans(cluster);
+        self.coverage.merge(&Coverage::from_names(&backups::COVERAGE_NAMES));
         for name in [
             "volume_reads",
             "volume_writes",

@@ -7,6 +7,7 @@ use ramvault_protocol::volume::{
 };
 use ramvault_protocol::{ArrayCommand, Epoch, Timestamp};
 
+use super::backups::{BackupRequest, Backups, SignerBackups};
 use super::history::Floors;
 use crate::simulator::{Cluster, NodeId};
 
@@ -26,6 +27,7 @@ pub(super) enum Request {
     },
     /// An update of many that writes nothing.
     KeepAll,
+    Backup(BackupRequest),
     WaitErased {
         sector: u64,
         version: VolumeVersion,
@@ -63,6 +65,7 @@ pub(super) struct Signer {
     pub epoch: Option<Epoch>,
     pub is_standby: bool,
     pub updates: Vec<OpenUpdate>,
+    pub backups: SignerBackups,
     /// The sector and the version of each write that this signer has acknowledged.
     pub acknowledged_writes: Vec<(u64, VolumeVersion)>,
     /// How far the host has moved the volume's clock forward.
@@ -77,6 +80,7 @@ impl Signer {
             epoch: None,
             is_standby: false,
             updates: Vec::new(),
+            backups: SignerBackups::default(),
             acknowledged_writes: Vec::new(),
             clock_offset: Duration::ZERO,
         }
@@ -107,7 +111,7 @@ impl Signer {
         );
     }
 
-    pub fn forward_commands(&mut self, cluster: &mut Cluster) {
+    pub fn forward_commands(&mut self, cluster: &mut Cluster, backups: &mut Backups) {
         if let VolumeStatus::Serving { epoch } = self.volume.get_status() {
             self.epoch = Some(*epoch);
         }
@@ -115,6 +119,7 @@ impl Signer {
             if let (true, ArrayCommand::AttachFirst { min_epoch }) = (self.is_standby, &command) {
                 Self::check_takeover(cluster, array, *min_epoch);
             }
+            backups.record_command(array, &command);
             cluster.submit(self.writers[array], command);
         }
     }
