@@ -174,3 +174,113 @@ impl Addition<'_> {
         group.cache_count += usize::from(self.next_array == self.shapes.len());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::placement::{GroupingPolicy, plan_volume};
+
+    const HOME_COUNT: usize = 64;
+
+    /// A fleet in three zones, with the groups of every volume that was added.
+    struct Fleet {
+        candidates: Vec<Candidate>,
+        groups: Vec<HostedGroup>,
+        shapes: Vec<ArrayShape>,
+    }
+
+    impl Fleet {
+        /// Each volume has 10 million sectors, and a spare for each.
+        fn new(host_count: usize, host_bytes: u64) -> Self {
+            let create_host = |index: usize| Candidate {
+                name: format!("h{index}"),
+                domain: format!("zone{}", index % 3),
+                free_bytes: host_bytes,
+                free_port_count: 100,
+                enclave_count: 0,
+                enclave_limit: Some(3),
+            };
+            let create_shape = |member_bytes| ArrayShape { slot_count: 15, domain_limit: 5, member_bytes };
+            let shapes = [vec![create_shape(200 << 20); HOME_COUNT], vec![create_shape(100 << 20)]].concat();
+            let mut fleet =
+                Self { candidates: (0..host_count).map(create_host).collect(), groups: Vec::new(), shapes };
+            let policy = GroupingPolicy { members_per_enclave: None, is_local: false };
+            let plan = plan_volume(&fleet.shapes, &fleet.candidates, policy).unwrap();
+            fleet.apply_plan(&plan.groups.into_iter().enumerate().collect());
+            fleet
+        }
+
+        fn apply_plan(&mut self, plan: &AddedArrays) {
+            for (&index, GroupPlan { arrays, hosts }) in plan {
+                let is_new = index == self.groups.len();
+                self.groups.extend(is_new.then(|| HostedGroup {
+                    hosts: hosts.clone(),
+                    is_open: true,
+                    ..Default::default()
+                }));
+                self.groups[index].shapes.extend(arrays.iter().map(|&array| self.shapes[array]));
+                self.groups[index].cache_count += usize::from(arrays.contains(&HOME_COUNT));
+                for name in hosts {
+                    let host = self.candidates.iter_mut().find(|host| host.name == *name).unwrap();
+                    let bytes: u64 = arrays.iter().map(|&array| self.shapes[array].member_bytes).sum();
+                    host.free_bytes = host.free_bytes.checked_sub(bytes).expect("the plan fits in memory");
+                    host.enclave_count += usize::from(is_new);
+                    assert!(host.enclave_count <= 3);
+                }
+                let group = &self.groups[index];
+                assert!(
+                    group.shapes.len() <= MAX_MEMBERS && group.compute_enclave_bytes() <= MAX_ENCLAVE_BYTES
+                );
+            }
+        }
+
+        fn add_volume(&mut self) -> Result<AddedArrays, PlacementError> {
+            let plan = plan_added_volume(&self.shapes, &self.candidates, &self.groups, None)?;
+            assert_eq!(plan.values().map(|group| group.arrays.len()).sum::<usize>(), self.shapes.len());
+            self.apply_plan(&plan);
+            Ok(plan)
+        }
+
+        fn count_max_caches_per_host(&self) -> usize {
+            let count_caches = |host: &Candidate| {
+                let groups = self.groups.iter().filter(|group| group.hosts.contains(&host.name));
+                groups.map(|group| group.cache_count).sum()
+            };
+            self.candidates.iter().map(count_caches).max().unwrap()
+        }
+    }
+
+    #[test]
+    fn ten_volumes_on_ten_sets_of_hosts_share_no_host_between_cache_arrays() {
+        let mut fleet = Fleet::new(150, 64 << 30);
+        let home_groups = (0..9).map(|_| {
+            *fleet.add_volume().inspect(|plan| assert_eq!(plan.len(), 2)).unwrap().keys().next().unwrap()
+        });
+        assert_eq!(BTreeSet::from_iter(home_groups).len(), 9);
+        assert_eq!(fleet.count_max_caches_per_host(), 1);
+        assert!(fleet.groups.iter().all(|group| group.cache_count == 0 || !group.has_homes()));
+    }
+
+    #[test]
+    fn ten_volumes_on_three_sets_of_hosts_spread_their_cache_arrays() {
+        let mut fleet = Fleet::new(45, 64 << 30);
+        (0..9).for_each(|_| drop(fleet.add_volume().unwrap()));
+        assert!(fleet.groups.iter().all(|group| group.cache_count <= 2), "{:?}", fleet.groups);
+    }
+
+    #[test]
+    fn volumes_fill_the_hosts_up_to_their_memory_or_their_enclaves() {
+        for (host_bytes, expected_count) in [(32 << 30, 2), (1 << 40, 7)] {
+            let mut fleet = Fleet::new(15, host_bytes);
+            assert_eq!(1 + std::iter::from_fn(|| fleet.add_volume().ok()).count(), expected_count);
+        }
+    }
+
+    #[test]
+    fn a_closed_group_or_one_of_another_geometry_takes_no_array() {
+        let mut fleet = Fleet::new(15, 64 << 30);
+        fleet.groups[0].is_open = false;
+        fleet.groups[1].shapes.iter_mut().for_each(|shape| shape.domain_limit = 6);
+        assert_eq!(Vec::from_iter(fleet.add_volume().unwrap().into_keys()), [2]);
+    }
+}

@@ -27,9 +27,11 @@ enum Fault {
     DelayMessages,
     ForgeOrders,
     ChangePlan,
+    AddVolume,
+    EraseVolume,
 }
 
-const FAULT_WEIGHTS: [(Fault, usize); 12] = [
+const FAULT_WEIGHTS: [(Fault, usize); 14] = [
     (Fault::PowerOff, 5),
     (Fault::PowerOffDomain, 1),
     (Fault::Isolate, 3),
@@ -42,6 +44,8 @@ const FAULT_WEIGHTS: [(Fault, usize); 12] = [
     (Fault::DelayMessages, 1),
     (Fault::ForgeOrders, 3),
     (Fault::ChangePlan, 5),
+    (Fault::AddVolume, 3),
+    (Fault::EraseVolume, 1),
 ];
 
 #[derive(Clone, Copy, Debug)]
@@ -113,6 +117,8 @@ impl Simulation {
             }
             (Fault::ForgeOrders, _) => (0..self.machines.len()).for_each(|index| self.forge_orders(index)),
             (Fault::ChangePlan, _) => self.change_plan(),
+            (Fault::AddVolume, _) => self.add_volume(),
+            (Fault::EraseVolume, _) => self.erase_volume(),
             _ => {}
         }
         self.update_network();
@@ -129,7 +135,7 @@ impl Simulation {
 
     /// Any of `nodes` may be about to take its slot, and so may any other node that is offline or on a drained machine.
     fn can_lose(&self, nodes: &[NodeId]) -> bool {
-        (0..self.records.len()).all(|array| {
+        self.list_live_arrays().into_iter().all(|array| {
             let is_down = |&id: &_| {
                 let mut members =
                     self.machines.iter().filter_map(|machine| Some((machine, machine.members.get(&id)?)));

@@ -121,6 +121,10 @@ impl Simulation {
             members.iter().filter(|(_, member)| !machine.paused_ports.contains_key(&member.port));
         let (responsive, generation) = (Vec::from_iter(responsive), daemon.agent.get_plan().generation);
         for (&id, &HostedMember { node, port }) in responsive {
+            if self.is_erased(id, generation) {
+                self.cluster.kill(node);
+                continue;
+            }
             self.cluster.set_layout_generation(node, generation);
             let target = daemon.targets.get(&id).filter(|&&(target_port, _)| target_port != port);
             // The model has no successor beside a member, like a machine without the memory for one.
@@ -154,6 +158,7 @@ impl Simulation {
                 self.coverage.add("deferred_slots", 1);
                 continue;
             }
+            self.coverage.add("revived_members", self.is_erased(id, u64::MAX).into());
             let node = self.cluster.start_clone(id.array, id.slot.into(), FIRST_RELEASE);
             self.add_member(index, id, port, node, generation);
             let exited_nodes = daemon.exited_nodes.get(&id).map_or(&[][..], Vec::as_slice);

@@ -8,6 +8,7 @@ mod machine;
 mod operator;
 mod oracle;
 mod progress;
+mod volumes;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,14 +24,16 @@ use ramvault_protocol::{Message, Record, Role, Timestamp};
 use self::daemon::ControlMessage;
 use self::faults::Repair;
 use self::machine::Machine;
+use self::volumes::ArrayOwner;
 use super::random::Random;
 use super::{Cluster, ClusterConfig, Coverage, Envelope, NodeId, ReadValue, RunOptions};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_ENCLAVE_COUNT: usize = 4;
+const SECTOR_COUNT: u32 = 4;
 /// Data and parity counts. The last is that of three zones.
 const GEOMETRIES: [(usize, usize); 5] = [(4, 1), (4, 2), (6, 2), (10, 3), (10, 5)];
-const PATHS: [&str; 9] = [
+const PATHS: [&str; 13] = [
     "standby_swaps",
     "standby_returns",
     "standby_cancellations",
@@ -40,6 +43,10 @@ const PATHS: [&str; 9] = [
     "restored_files",
     "forged_orders",
     "lasting_outages",
+    "joined_groups",
+    "added_groups",
+    "erased_volumes",
+    "revived_members",
 ];
 
 struct Simulation {
@@ -65,6 +72,8 @@ struct Simulation {
     messages: Vec<(Timestamp, ControlMessage)>,
     /// The ends of the present faults.
     repairs: Vec<(Timestamp, Repair)>,
+    /// By array.
+    owners: Vec<ArrayOwner>,
     /// By array, the last record that the oracle has checked.
     records: Vec<Arc<Record>>,
     /// By array: its writer, and the token and value of its last write.
@@ -98,7 +107,10 @@ impl Simulation {
         let config = ClusterConfig::new(data_count, parity_count);
         let (machines, plan) = operator::draw_deployment(&mut random, config.geometry);
         let array_count = plan.groups.iter().map(|group| group.arrays.len()).sum();
-        let (sector_counts, seed) = (vec![4; array_count], random.draw_seed());
+        let (sector_counts, seed) = (vec![SECTOR_COUNT; array_count], random.draw_seed());
+        let volume_count = random.draw_in_range(1..=3);
+        let draw_owner = |_| ArrayOwner { volume: random.draw_index(volume_count), erasure_generation: None };
+        let owners = (0..array_count).map(draw_owner).collect();
         let mut cluster =
             Cluster::new(ClusterConfig { sector_counts, has_domains: true, seed, trace, ..config });
         cluster.trace(format_args!("{plan:?}"));
@@ -109,6 +121,7 @@ impl Simulation {
         });
         let mut simulation = Self {
             records: (0..array_count).map(|array| cluster.get_record(array).clone()).collect(),
+            owners,
             cluster,
             random,
             machines,
@@ -125,13 +138,24 @@ impl Simulation {
             writers: Vec::new(),
             coverage: Coverage::from_names(&PATHS),
         };
-        simulation.create_volume();
+        simulation.create_deployment();
         simulation
     }
 
-    fn create_volume(&mut self) {
+    fn create_deployment(&mut self) {
         let plan = self.get_plan();
-        for (id, location) in plan.groups.iter().flat_map(|group| group.iter_slots()) {
+        self.found_arrays(&plan, 0);
+        for index in 0..self.machines.len() {
+            self.machines[index].files.push(machine::Files { plan: plan.clone(), active_slots: Vec::new() });
+            self.start_daemon(index);
+        }
+    }
+
+    /// Gives the founders of the arrays from `first_array` on their machines, and each array a writer.
+    fn found_arrays(&mut self, plan: &Plan, first_array: usize) {
+        for (id, location) in
+            plan.groups.iter().flat_map(|group| group.iter_slots()).filter(|(id, _)| id.array >= first_array)
+        {
             let node = self.cluster.get_members(id.array)[usize::from(id.slot)];
             self.add_member(
                 machine::parse_host(&location.host),
@@ -141,11 +165,7 @@ impl Simulation {
                 plan.generation,
             );
         }
-        for index in 0..self.machines.len() {
-            self.machines[index].files.push(machine::Files { plan: plan.clone(), active_slots: Vec::new() });
-            self.start_daemon(index);
-        }
-        for array in 0..self.records.len() {
+        for array in first_array..self.records.len() {
             self.cluster.wait_until("the record has every domain", |cluster| cluster.has_all_domains(array));
             self.writers.push((self.cluster.attach(array), 0, 0));
         }
@@ -227,7 +247,8 @@ impl Simulation {
     }
 
     fn begin_writes(&mut self) {
-        for (writer, token, value) in &mut self.writers {
+        for array in self.list_live_arrays() {
+            let (writer, token, value) = &mut self.writers[array];
             *value += 1;
             *token = self.cluster.begin_write(*writer, 0, *value);
         }
@@ -235,7 +256,8 @@ impl Simulation {
 
     /// Requires that a new writer reads each array's last write.
     fn check_data(&mut self) {
-        for (array, (writer, token, value)) in self.writers.clone().into_iter().enumerate() {
+        for array in self.list_live_arrays() {
+            let (writer, token, value) = self.writers[array];
             self.cluster.wait_until("the last write commits", |cluster| cluster.is_committed(writer, token));
             let reader = self.cluster.attach(array);
             assert_eq!(self.cluster.read(reader, 0), ReadValue::Written(value), "durability: array {array}");

@@ -130,6 +130,33 @@ impl Simulation {
             planner.plan.groups[group].slots.insert(slot, target);
         }
         let plan = Arc::new(planner.finish_plan());
+        self.spread_plan(plan);
+    }
+
+    fn create_planner(&mut self, plan: Plan) -> Planner<'_> {
+        let domain_limit = self.cluster.get_config().geometry.loss_tolerance();
+        Planner { random: &mut self.random, machines: &self.machines, domain_limit, plan, port_count: 0 }
+    }
+
+    pub(super) fn assign_standbys(&mut self, plan: Plan) -> Plan {
+        self.create_planner(plan).finish_plan()
+    }
+
+    /// Returns `plan` with one more group, which has no arrays yet, if that fits without the standbys of the others.
+    pub(super) fn add_group(&mut self, plan: &Plan) -> Option<Plan> {
+        let (group, slot_count) = (plan.groups.len(), plan.groups[0].slots.len());
+        let mut planner = self.create_planner(plan.clone());
+        planner.plan.groups.iter_mut().for_each(|group| group.standbys.clear());
+        planner.plan.groups.push(Group { arrays: Vec::new(), slots: Vec::new(), standbys: Vec::new() });
+        for _ in 0..slot_count {
+            let location = planner.draw_location(group, |_| true)?;
+            planner.plan.groups[group].slots.push(location);
+        }
+        Some(planner.finish_plan())
+    }
+
+    /// Makes `plan` the newest, and gives it to some of the hosts.
+    pub(super) fn spread_plan(&mut self, plan: Arc<Plan>) {
         self.cluster.trace(format_args!("{plan:?}"));
         self.plans.push(plan.clone());
         // A file keeps it, so that it spreads even if every daemon with it dies.

@@ -17,7 +17,7 @@ impl Simulation {
     /// Fails if a record ends a live voter, unless a drain has named it, or its successor is on a host that the
     /// operator has given the slot.
     pub(super) fn check_new_records(&mut self) {
-        for array in 0..self.records.len() {
+        for array in self.list_live_arrays() {
             if self.cluster.get_record(array).segment == self.records[array].segment {
                 continue;
             }

@@ -25,6 +25,7 @@ impl Simulation {
         outages.into_iter().for_each(|(_, repair)| self.run_repair(repair));
         self.publish_plan();
         self.wait_until_none("only the slots' own hosts run them", Self::find_misplaced_slot);
+        self.wait_until_none("no member of an erased volume runs", Self::find_erased_member);
         self.check_data();
     }
 
