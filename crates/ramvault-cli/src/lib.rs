@@ -24,17 +24,21 @@ macro_rules! println {
     }};
 }
 
+mod allocator;
 mod arguments;
 mod commands;
 mod nbd;
 mod output;
+mod private_socket;
 mod progress;
 mod standard_streams;
 mod status_view;
+mod stop_signal;
 mod volume_arguments;
 
 use std::process::ExitCode;
 
+pub use allocator::Allocator;
 use clap::Parser;
 
 /// Durable, rollback-proof 4 KiB sectors, stored only in the RAM of enclaves.

@@ -40,7 +40,7 @@ pub use cluster::{
 pub use control::ValueSignature;
 pub use deployment::{Deployment, HostConfig};
 pub use directory::ClusterDirectory;
-pub use host::Host;
+pub use host::{Host, MetricsServer};
 pub use keys::KeyKind;
 pub use layout::{
     ArrayLayout, ArrayRole, Layout, MemberLayout, SlotId, StandbyLayout, StandbyPolicy, VolumeEntry,

@@ -24,6 +24,7 @@ mod recover;
 mod restart_host;
 mod rotate_key;
 mod sector;
+mod serve;
 mod sign;
 mod simulate;
 mod status;
@@ -57,6 +58,8 @@ pub enum Command {
     Bench(bench::Arguments),
     /// Serve the volume as a Network Block Device on a Unix socket
     Nbd(nbd::Arguments),
+    /// Serve the volume to signers in any language, with gRPC on a Unix socket
+    Serve(serve::Arguments),
     /// Generate the platform, release, control and status keys
     Keygen(keygen::Arguments),
     /// Replace the control or status key on running hosts
@@ -116,6 +119,7 @@ impl Command {
             Self::Accept(arguments) => accept::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Nbd(arguments) => nbd::run(arguments),
+            Self::Serve(arguments) => serve::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::RotateKey(arguments) => rotate_key::run(arguments),
             Self::TrustHost(arguments) => trust_host::run(arguments),

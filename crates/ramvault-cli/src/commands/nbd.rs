@@ -8,10 +8,11 @@ use std::time::Duration;
 use ramvault::Options;
 use ramvault_host::{Cluster, Layout};
 use tokio::net::UnixListener;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::AttachArguments;
 use crate::nbd;
+use crate::private_socket::bind_private_socket;
+use crate::stop_signal::watch_stop_signals;
 
 /// More workers only add wakeups: the volume's own threads do the encryption and coding.
 const MAX_WORKER_THREADS: usize = 4;
@@ -65,16 +66,9 @@ fn create_options(layout: &Layout) -> Options {
 }
 
 async fn export_volume(arguments: &Arguments, cluster: &Cluster) -> anyhow::Result<()> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut stop = pin!(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    });
+    let mut stop = pin!(watch_stop_signals()?);
     // The socket comes first, so that a bad path fences nobody. Early clients wait in its backlog.
-    let (listener, socket_file) = nbd::bind_private_socket(&arguments.socket)?;
+    let (listener, socket_file) = bind_private_socket(&arguments.socket)?;
     let credential = cluster.load_credential()?;
     arguments.attach.check_signer(cluster)?;
     let options = create_options(&cluster.get_layout());

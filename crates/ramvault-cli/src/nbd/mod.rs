@@ -4,7 +4,6 @@ mod admission;
 mod device;
 mod handshake;
 mod peer;
-mod socket;
 #[cfg(test)]
 mod tests;
 mod transmission;
@@ -22,8 +21,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use device::{Device, SectorStore};
 use peer::PeerList;
-use socket::SocketFile;
-pub use socket::bind_private_socket;
+
+use crate::private_socket::SocketFile;
 
 /// Further connections are closed at once. With the budget of each, this bounds the server's memory.
 const MAX_CONNECTIONS: usize = 32;

@@ -15,10 +15,11 @@ use rand_chacha::ChaCha8Rng;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
+use super::MAX_CONNECTIONS;
 use super::device::MAX_OPEN_SECTORS;
 use super::transmission::CONNECTION_BUDGET_BYTES;
 use super::wire::{ErrorCode, MAX_PAYLOAD_BYTES, command, command_flag, option, option_reply};
-use super::{MAX_CONNECTIONS, bind_private_socket};
+use crate::private_socket::bind_private_socket;
 use client::{Client, TestServer};
 use store::SIZE;
 

@@ -5,6 +5,7 @@
 
 mod content;
 mod driver;
+mod grpc;
 mod recorder;
 mod report;
 mod sweep;
@@ -17,6 +18,7 @@ mod workload;
 
 pub use content::{HEADER_BYTES, Stamp, build_content, parse_content};
 pub use driver::{Completion, LoadOptions, Target, get_process_cpu_time, run_load};
+pub use grpc::GrpcTarget;
 pub use recorder::HistoryRecorder;
 pub use report::{LoadReport, Outcome, SecondReport};
 pub use sweep::{Survey, SweepError};

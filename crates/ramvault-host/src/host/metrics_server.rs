@@ -25,7 +25,7 @@ const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// For the request and its response together. It equals Prometheus's default `scrape_timeout`.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(super) struct MetricsServer {
+pub struct MetricsServer {
     listener: tokio::net::TcpListener,
     /// The same socket. Shutting it down wakes `serve_requests`.
     shutdown_handle: Arc<TcpListener>,

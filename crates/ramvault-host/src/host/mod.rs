@@ -18,7 +18,7 @@ use anyhow::{Context, Result};
 use listen_address::{choose_listen_address, save_listen_ip};
 use listener::accept_connections;
 use lock::HostLock;
-use metrics_server::MetricsServer;
+pub use metrics_server::MetricsServer;
 use ramvault_control::CONTROLLER_COUNT;
 use service::Service;
 

@@ -10,8 +10,9 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use super::store::MemoryStore;
+use crate::nbd::serve;
 use crate::nbd::wire::{self, command, option, option_reply};
-use crate::nbd::{bind_private_socket, serve};
+use crate::private_socket::bind_private_socket;
 
 pub struct TestServer {
     pub path: PathBuf,

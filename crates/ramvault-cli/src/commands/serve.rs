@@ -1,0 +1,171 @@
+//! `ramvault serve`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use ramvault::{Addresses, Credential, Options, Volume};
+use ramvault_backup::{BackupArguments, BackupLoop, BackupOptions};
+use ramvault_host::{Cluster, MetricsServer};
+use tokio::net::UnixListener;
+
+use crate::arguments::AttachArguments;
+use crate::private_socket::bind_private_socket;
+use crate::stop_signal::watch_stop_signals;
+
+/// More workers only add wakeups: the volume's own threads do the encryption and coding.
+const MAX_WORKER_THREADS: usize = 4;
+/// A stream stays open for as long as its client likes.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    attach: AttachArguments,
+
+    /// The Unix socket to create, with mode 0600
+    #[arg(long, value_name = "PATH")]
+    socket: PathBuf,
+
+    /// Use this file and --addresses instead of a cluster directory
+    #[arg(long, value_name = "FILE", requires = "addresses")]
+    credential: Option<PathBuf>,
+
+    /// The volume's addresses.json
+    #[arg(long, value_name = "FILE", requires = "credential")]
+    addresses: Option<PathBuf>,
+
+    /// Refuse calls until the volume has no connected signer, and then take over
+    #[arg(long, conflicts_with = "force")]
+    standby: bool,
+
+    /// Serve Prometheus metrics at /metrics
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics_address: Option<String>,
+
+    #[command(flatten)]
+    backup: BackupArguments,
+}
+
+struct VolumeFiles {
+    cluster: Option<Cluster>,
+    credential: Credential,
+    addresses: Addresses,
+}
+
+struct Signer {
+    volume: Volume,
+    backups: Option<BackupLoop>,
+}
+
+/// Empty before the attach, and during the shutdown.
+type SharedSigner = Arc<Mutex<Option<Signer>>>;
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    crate::allocator::enable_wiping();
+    ramvault_host::initialize_logging(None)?;
+    // Whatever else can fail precedes the attach, so that it fences nobody.
+    let files = load_volume_files(&arguments)?;
+    let backup_options = arguments.backup.load_options()?;
+    let signer = SharedSigner::default();
+    if let Some(address) = &arguments.metrics_address {
+        start_metrics_server(address, Arc::clone(&signer))?;
+    }
+    let worker_count = std::thread::available_parallelism()?.get().min(MAX_WORKER_THREADS);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(worker_count)
+        .thread_name("grpc")
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(serve_volume(&arguments, &files, backup_options, &signer));
+    // No write may start after the last backup.
+    drop(runtime);
+    let Some(Signer { volume, backups }) = signer.lock().take() else { return result };
+    let backup_result = backups.map_or(Ok(()), BackupLoop::stop).context("the last backup failed");
+    result.and(ramvault::block_on(volume.close()).map_err(Into::into)).and(backup_result)
+}
+
+fn load_volume_files(arguments: &Arguments) -> anyhow::Result<VolumeFiles> {
+    let (Some(credential_path), Some(addresses_path)) = (&arguments.credential, &arguments.addresses) else {
+        let cluster = arguments.attach.cluster.open()?;
+        let (credential, addresses) = (cluster.load_credential()?, cluster.get_addresses());
+        return Ok(VolumeFiles { cluster: Some(cluster), credential, addresses });
+    };
+    let addresses = load_addresses(addresses_path)
+        .with_context(|| format!("cannot load {}", addresses_path.display()))?;
+    Ok(VolumeFiles { cluster: None, credential: Credential::load(credential_path)?, addresses })
+}
+
+fn load_addresses(path: &Path) -> anyhow::Result<Addresses> {
+    Ok(serde_json::from_str(std::fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?)
+}
+
+fn start_metrics_server(address: &str, signer: SharedSigner) -> anyhow::Result<()> {
+    let server = MetricsServer::bind(address)?;
+    let encode_metrics = move || {
+        let Some(Signer { volume, backups }) = &*signer.lock() else { return String::new() };
+        volume.encode_metrics() + &backups.as_ref().map(BackupLoop::encode_metrics).unwrap_or_default()
+    };
+    let serve_requests = move || server.serve_requests(&AtomicBool::new(false), encode_metrics);
+    std::thread::Builder::new().name("metrics".into()).spawn(serve_requests)?;
+    Ok(())
+}
+
+async fn attach_volume(arguments: &Arguments, files: &VolumeFiles) -> anyhow::Result<Volume> {
+    let (VolumeFiles { cluster, credential, addresses }, options) = (files, Options::default());
+    let result = match cluster {
+        _ if arguments.standby => Volume::wait_for_takeover(credential, addresses, options).await,
+        Some(cluster) => return arguments.attach.attach(cluster, credential, options).await,
+        None if arguments.attach.force => Volume::attach_with_options(credential, addresses, options).await,
+        None => {
+            let result = Volume::attach_if_unused(credential, addresses, options).await;
+            return result
+                .context("cannot attach; if a signer is connected, pass --standby, or --force to fence it");
+        }
+    };
+    result.context("cannot attach")
+}
+
+async fn serve_volume(
+    arguments: &Arguments,
+    files: &VolumeFiles,
+    backup_options: Option<BackupOptions>,
+    signer: &SharedSigner,
+) -> anyhow::Result<()> {
+    let stop = watch_stop_signals()?.shared();
+    let (listener, socket_file) = bind_private_socket(&arguments.socket)?;
+    let start_signer = async {
+        let volume = attach_volume(arguments, files).await?;
+        let backups = backup_options.map(|options| BackupLoop::start(&volume, options)).transpose()?;
+        *signer.lock() = Some(Signer { volume: volume.clone(), backups });
+        eprintln!("Serving {} sectors at unix:{}", volume.capacity(), arguments.socket.display());
+        anyhow::Ok(volume)
+    };
+    let attach = match arguments.standby {
+        true => start_signer.left_future(),
+        // Early clients wait in the socket's backlog.
+        false => tokio::select! {
+            biased;
+            () = stop.clone() => return Ok(()),
+            volume = start_signer => std::future::ready(Ok(volume?)).right_future(),
+        },
+    };
+    // A stopped standby must not take over while its connections drain.
+    let attach = async {
+        tokio::select! {
+            biased;
+            () = stop.clone() => std::future::pending().await,
+            result = attach => result,
+        }
+    };
+    // No other server replaces the file while this one listens.
+    let close_socket = stop.clone().map(|()| drop(socket_file));
+    tokio::select! {
+        result = ramvault_grpc::serve(UnixListener::from_std(listener)?, attach, close_socket) => result,
+        () = stop.clone().then(|()| tokio::time::sleep(DRAIN_TIMEOUT)) => Ok(()),
+    }
+}

@@ -1,0 +1,165 @@
+//! The calls that have one answer. Each function submits its operation before it returns its future.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use futures_util::future::{Either, select};
+use parking_lot::Mutex;
+use ramvault::{Error, Operation, Sector, Version, Volume};
+use tokio::sync::oneshot;
+
+use crate::messages::{parse_write, require_field};
+use crate::proto::accept_request::Correction;
+use crate::proto::error::Kind;
+use crate::proto::read_request::Mode;
+use crate::proto::{self, Ticket};
+use crate::tickets::Tickets;
+
+const MAX_ISSUED_TICKETS: u32 = 4096;
+
+pub(crate) type Answer<T> = Result<T, proto::Error>;
+
+pub(crate) struct Calls {
+    /// Empty while a standby waits.
+    volume: Arc<OnceLock<Volume>>,
+    /// Held from the use of a ticket until its write is submitted, so that a read which revokes it comes later.
+    tickets: Mutex<Tickets>,
+}
+
+pub(crate) struct PendingWrite {
+    operation: Operation<Version>,
+    next_ticket: Ticket,
+}
+
+impl PendingWrite {
+    pub async fn wait_for_commit(self) -> Answer<proto::WriteResponse> {
+        Ok(proto::WriteResponse {
+            version: Some(self.operation.await?.into()),
+            ticket: Some(self.next_ticket),
+        })
+    }
+}
+
+impl Calls {
+    pub fn new(volume: Arc<OnceLock<Volume>>) -> Self {
+        Self { volume, tickets: Mutex::default() }
+    }
+
+    /// Returns a handle whose operations end after `timeout`.
+    pub fn get_volume(&self, timeout: Option<Duration>) -> Answer<Volume> {
+        let volume = self.volume.get().ok_or_else(|| {
+            proto::Error::new(Kind::Unavailable, "unavailable: this server is a standby".into())
+        })?;
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        Ok(deadline.map_or_else(|| volume.clone(), |deadline| volume.with_deadline(deadline)))
+    }
+
+    pub fn issue_tickets(&self, request: proto::IssueTicketsRequest) -> Answer<proto::IssueTicketsResponse> {
+        if !(1..=MAX_ISSUED_TICKETS).contains(&request.count) {
+            let cause = format!("count is {}, expected 1 to {MAX_ISSUED_TICKETS}", request.count);
+            return Err(proto::Error::from_invalid_argument(&cause));
+        }
+        let mut tickets = self.tickets.lock();
+        Ok(proto::IssueTicketsResponse {
+            tickets: (0..request.count).map(|_| tickets.issue_ticket()).collect(),
+        })
+    }
+
+    pub fn start_read(
+        &self,
+        request: proto::ReadRequest,
+        timeout: Option<Duration>,
+    ) -> Answer<impl Future<Output = Answer<proto::ReadResponse>> + use<>> {
+        let mode = Mode::try_from(request.mode)
+            .map_err(|_| proto::Error::from_invalid_argument(&format!("mode {} is unknown", request.mode)))?;
+        let volume = self.get_volume(timeout)?;
+        let mut tickets = self.tickets.lock();
+        for &ticket in &request.revoked_tickets {
+            tickets.use_ticket(ticket).ok();
+        }
+        let ticket = Some(tickets.issue_ticket());
+        drop(tickets);
+        let read = match mode {
+            Mode::Current => Either::Left(volume.read(request.sector)),
+            Mode::Inspect => Either::Left(volume.inspect(request.sector)),
+            Mode::Tentative => Either::Right(start_tentative_read(&volume, request.sector)),
+        };
+        Ok(async move { Ok(proto::ReadResponse { sector: Some(read.await?.into()), ticket }) })
+    }
+
+    pub fn start_write(
+        &self,
+        request: proto::WriteRequest,
+        timeout: Option<Duration>,
+    ) -> Answer<PendingWrite> {
+        self.submit_once(request.ticket, move || {
+            let writes = request.writes.iter().map(parse_write).collect::<Answer<Vec<_>>>()?;
+            Ok(self.get_volume(timeout)?.write_batch(&writes))
+        })
+    }
+
+    pub fn start_accept(
+        &self,
+        request: proto::AcceptRequest,
+        timeout: Option<Duration>,
+    ) -> Answer<PendingWrite> {
+        self.submit_once(request.ticket, move || {
+            let expected = require_field(request.expected_version, "expected_version")?.into();
+            let volume = self.get_volume(timeout)?;
+            match request.correction {
+                None => Ok(volume.accept(request.sector, expected)),
+                Some(Correction::Data(data)) => Ok(volume.accept_as(request.sector, expected, Some(&data))),
+                Some(Correction::Discard(true)) => Ok(volume.accept_as(request.sector, expected, None)),
+                Some(Correction::Discard(false)) => {
+                    Err(proto::Error::from_invalid_argument("discard is false, expected true or no value"))
+                }
+            }
+        })
+    }
+
+    /// The ticket's check precedes every other refusal, which would claim that no attempt had an effect.
+    fn submit_once(
+        &self,
+        ticket: Option<Ticket>,
+        submit: impl FnOnce() -> Answer<Operation<Version>>,
+    ) -> Answer<PendingWrite> {
+        let ticket = require_field(ticket, "ticket; take one from a read, a write or IssueTickets")?;
+        let mut tickets = self.tickets.lock();
+        tickets.use_ticket(ticket).map_err(|cause| {
+            let message =
+                format!("outcome unknown: this attempt had no effect, but its ticket {cause}, so an earlier one may have");
+            proto::Error::new(Kind::OutcomeUnknown, message)
+        })?;
+        Ok(PendingWrite { operation: submit()?, next_ticket: tickets.issue_ticket() })
+    }
+
+    pub fn start_wait_erased(
+        &self,
+        request: proto::WaitErasedRequest,
+        timeout: Option<Duration>,
+    ) -> Answer<impl Future<Output = Answer<proto::WaitErasedResponse>> + use<>> {
+        let version = require_field(request.version, "version")?.into();
+        let operation = self.get_volume(timeout)?.wait_erased(request.sector, version);
+        Ok(async { Ok(operation.await.map(|()| proto::WaitErasedResponse {})?) })
+    }
+}
+
+/// Returns the value that an update sees, before its proof. Unlike `Volume::update`, this never keeps the sector
+/// locked while a slow client delays the poll of its future.
+fn start_tentative_read(volume: &Volume, sector: u64) -> impl Future<Output = Result<Sector, Error>> + use<> {
+    let (sender, receiver) = oneshot::channel();
+    let update = volume.update_many(&[sector], move |sectors| {
+        Err::<(), _>(sender.send(sectors[0].current().clone()).is_ok())
+    });
+    async {
+        let update = std::pin::pin!(update);
+        match select(receiver, update).await {
+            Either::Left((Ok(sector), _)) => Ok(sector),
+            Either::Left((Err(_), update)) => Err(update.await.expect_err("its function has not run")),
+            Either::Right((result, receiver)) => {
+                result?.ok();
+                Ok(receiver.await.expect("its function has run"))
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The server: the volume's service, health checks and reflection.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use ramvault::{Error, Volume};
+use tokio::net::UnixListener;
+use tonic::transport::Server;
+use tonic_health::ServingStatus;
+use tonic_health::server::HealthReporter;
+
+use crate::calls::Calls;
+use crate::connection::accept_connections;
+use crate::proto::DESCRIPTORS;
+use crate::proto::volume_server::{SERVICE_NAME, VolumeServer};
+use crate::service::Service;
+
+const MAX_CALLS_PER_CONNECTION: u32 = 256;
+/// Well above a full batch, so that one with a few sectors too many gets the library's error.
+const MAX_REQUEST_BYTES: usize = 4 * ramvault::MAX_BATCH_SECTORS * ramvault::SECTOR_BYTES;
+/// The health check fails once the cache array has not confirmed this signer for this long.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Serves on `listener` until `stop` and the open calls have ended.
+///
+/// Until `attach` has returned, it refuses calls as a standby. A fenced server keeps answering with that error.
+pub async fn serve<E: From<tonic::transport::Error>>(
+    listener: UnixListener,
+    attach: impl Future<Output = Result<Volume, E>>,
+    stop: impl Future<Output = ()>,
+) -> Result<(), E> {
+    let volume = Arc::new(OnceLock::new());
+    let (reporter, health_service) = tonic_health::server::health_reporter();
+    set_health(&reporter, ServingStatus::NotServing).await;
+    let configure_reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let service = VolumeServer::new(Service::new(Calls::new(Arc::clone(&volume))));
+    let server = Server::builder()
+        .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+        .add_service(service.max_decoding_message_size(MAX_REQUEST_BYTES))
+        .add_service(health_service)
+        .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
+        .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in"))
+        .serve_with_incoming_shutdown(accept_connections(listener), stop);
+    let watch_volume = async {
+        let attached = attach.await?;
+        report_health(volume.get_or_init(|| attached), &reporter).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        // An `attach` that is ready precedes the first call.
+        biased;
+        result = watch_volume => result,
+        result = server => Ok(result?),
+    }
+}
+
+async fn set_health(reporter: &HealthReporter, status: ServingStatus) {
+    for service_name in ["", SERVICE_NAME] {
+        reporter.set_service_status(service_name, status).await;
+    }
+}
+
+/// Returns once the volume can never serve again.
+async fn report_health(volume: &Volume, reporter: &HealthReporter) {
+    set_health(reporter, ServingStatus::Serving).await;
+    loop {
+        // A wait that outlasts its own timeout has had a confirmation.
+        let mut fenced = std::pin::pin!(volume.wait_fenced(CONFIRMATION_TIMEOUT));
+        let error = match tokio::time::timeout(CONFIRMATION_TIMEOUT.mul_f32(1.5), &mut fenced).await {
+            Ok(error) => error,
+            Err(_) => {
+                set_health(reporter, ServingStatus::Serving).await;
+                fenced.await
+            }
+        };
+        set_health(reporter, ServingStatus::NotServing).await;
+        tracing::warn!(%error, "not serving");
+        if !matches!(error, Error::Unavailable { .. } | Error::Lost { .. } | Error::Overloaded { .. }) {
+            return;
+        }
+        tokio::time::sleep(CONFIRMATION_TIMEOUT / 2).await;
+    }
+}

@@ -1,0 +1,329 @@
+//! The service on a real socket, over a volume in this process.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::time::Duration;
+
+use futures_util::{TryStreamExt, stream};
+use ramvault::testing::TestVolume;
+use ramvault::{Options, Volume};
+use ramvault_grpc::proto::error::Kind;
+use ramvault_grpc::proto::read_request::Mode;
+use ramvault_grpc::proto::sector_write::{Condition, Content};
+use ramvault_grpc::proto::volume_client::VolumeClient;
+use ramvault_grpc::proto::{self, Ticket, call, reply, scan_item};
+use tokio::net::UnixListener;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Status};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+use tonic_reflection::pb::v1 as reflection;
+
+const CAPACITY: u64 = 1000;
+
+struct TestServer {
+    channel: Channel,
+    _directory: tempfile::TempDir,
+}
+
+impl TestServer {
+    async fn start(cluster: &TestVolume) -> Self {
+        Self::start_with(std::future::ready(cluster.attach())).await
+    }
+
+    async fn start_with(attach: impl Future<Output = Volume> + Send + 'static) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("socket");
+        let attach = async { Ok::<_, tonic::transport::Error>(attach.await) };
+        tokio::spawn(ramvault_grpc::serve(UnixListener::bind(&path).unwrap(), attach, pending()));
+        let channel =
+            Endpoint::try_from(format!("unix:{}", path.display())).unwrap().connect().await.unwrap();
+        Self { channel, _directory: directory }
+    }
+
+    fn get_client(&self) -> VolumeClient<Channel> {
+        VolumeClient::new(self.channel.clone())
+    }
+
+    async fn read_with(
+        &self,
+        sector: u64,
+        mode: Mode,
+        revoked_tickets: &[Ticket],
+    ) -> Result<proto::Sector, Status> {
+        let request =
+            proto::ReadRequest { sector, mode: mode.into(), revoked_tickets: revoked_tickets.into() };
+        Ok(self.get_client().read(request).await?.into_inner().sector.unwrap())
+    }
+
+    async fn read(&self, sector: u64) -> proto::Sector {
+        self.read_with(sector, Mode::Current, &[]).await.unwrap()
+    }
+
+    async fn issue_tickets(&self, count: u32) -> Vec<Ticket> {
+        self.get_client()
+            .issue_tickets(proto::IssueTicketsRequest { count })
+            .await
+            .unwrap()
+            .into_inner()
+            .tickets
+    }
+
+    async fn write_with(
+        &self,
+        ticket: Ticket,
+        writes: &[proto::SectorWrite],
+    ) -> Result<proto::Version, Status> {
+        let request = proto::WriteRequest { ticket: Some(ticket), writes: writes.into() };
+        Ok(self.get_client().write(request).await?.into_inner().version.unwrap())
+    }
+
+    async fn write(&self, writes: &[proto::SectorWrite]) -> Result<proto::Version, Status> {
+        self.write_with(self.issue_tickets(1).await[0], writes).await
+    }
+
+    async fn scan(&self, since: Option<proto::Version>) -> (proto::Version, BTreeMap<u64, proto::Sector>) {
+        let responses = self.get_client().scan(proto::ScanRequest { since }).await.unwrap().into_inner();
+        let responses: Vec<_> = responses.try_collect().await.unwrap();
+        let get_entry = |item: &proto::ScanItem| match item.value.clone() {
+            Some(scan_item::Value::Stored(sector)) => (item.sector, sector),
+            other => panic!("sector {} is {other:?}", item.sector),
+        };
+        let items = responses.iter().flat_map(|response| &response.items);
+        (responses[0].snapshot_version.unwrap(), items.map(get_entry).collect())
+    }
+
+    async fn wait_for_health(&self, expected: ServingStatus) {
+        let request = HealthCheckRequest { service: "ramvault.v1.Volume".into() };
+        let mut statuses = HealthClient::new(self.channel.clone()).watch(request).await.unwrap().into_inner();
+        while statuses.message().await.unwrap().unwrap().status() != expected {}
+    }
+}
+
+fn create_write(sector: u64, expected: Option<proto::Version>, data: &[u8]) -> proto::SectorWrite {
+    proto::SectorWrite {
+        sector,
+        condition: Some(expected.map_or(Condition::Unconditional(true), Condition::ExpectedVersion)),
+        content: Some(Content::Data(data.to_vec().into())),
+    }
+}
+
+#[track_caller]
+fn assert_error<T: std::fmt::Debug>(result: Result<T, Status>, code: Code, kind: Kind) -> proto::Error {
+    let status = result.unwrap_err();
+    let error = ramvault_grpc::extract_error(&status).unwrap_or_else(|| panic!("no trailer in {status:?}"));
+    assert_eq!((status.code(), error.kind()), (code, kind), "{error:?}");
+    error
+}
+
+#[tokio::test]
+async fn a_batch_commits_whole_or_not_at_all() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let unwritten = server.read(1).await;
+    assert_eq!((unwritten.state(), unwritten.data.len()), (proto::sector::State::Unwritten, 0));
+    let writes = [create_write(1, unwritten.version, b"one"), create_write(2, None, b"two")];
+    let version = server.write(&writes).await.unwrap();
+
+    let writes = [create_write(2, Some(version), b"lost"), create_write(1, unwritten.version, b"lost")];
+    let conflict = assert_error(server.write(&writes).await, Code::Aborted, Kind::Conflict);
+    assert_eq!((conflict.sector, conflict.actual_version), (1, Some(version)));
+    for mode in [Mode::Current, Mode::Tentative, Mode::Inspect] {
+        let sector = server.read_with(2, mode, &[]).await.unwrap();
+        assert_eq!(
+            (&sector.data[..4], sector.data.len(), sector.version),
+            (&b"two\0"[..], 4096, Some(version))
+        );
+    }
+
+    let discard = proto::SectorWrite { content: Some(Content::Discard(true)), ..writes[0].clone() };
+    let version = Some(server.write(&[discard]).await.unwrap());
+    server.get_client().wait_erased(proto::WaitErasedRequest { sector: 2, version }).await.unwrap();
+    assert_eq!(server.read(2).await.state(), proto::sector::State::Discarded);
+}
+
+#[tokio::test]
+async fn a_repeated_write_neither_applies_again_nor_passes_for_a_refused_one() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let writes = [create_write(1, None, b"old"), create_write(2, Some(proto::Version::default()), b"old")];
+    let attempts = Vec::from_iter(server.issue_tickets(2).await.into_iter().zip(writes.chunks(1)));
+    for &(ticket, writes) in &attempts {
+        server.write_with(ticket, writes).await.unwrap();
+    }
+    let version = server.write(&[create_write(1, None, b"new")]).await.unwrap();
+
+    // The first server is then fenced, which would also claim that the write had no effect.
+    let successor = TestServer::start(&cluster).await;
+    successor.issue_tickets(2).await;
+    for (server, &(ticket, writes)) in [&server, &successor]
+        .into_iter()
+        .flat_map(|server| attempts.iter().map(move |attempt| (server, attempt)))
+    {
+        assert_error(server.write_with(ticket, writes).await, Code::Unknown, Kind::OutcomeUnknown);
+    }
+    assert_eq!(successor.read(1).await.version, Some(version));
+}
+
+#[tokio::test]
+async fn a_write_that_arrives_after_the_read_that_revoked_it_has_no_effect() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let tickets = server.issue_tickets(1).await;
+    let sector = server.read_with(1, Mode::Current, &tickets).await.unwrap();
+    let result = server.write_with(tickets[0], &[create_write(1, sector.version, b"late")]).await;
+    assert_error(result, Code::Unknown, Kind::OutcomeUnknown);
+    assert_eq!(server.read(1).await, sector);
+}
+
+#[tokio::test]
+async fn an_incomplete_or_invalid_write_is_refused_with_its_cause() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let valid = create_write(1, None, b"key");
+    let version = server.write(std::slice::from_ref(&valid)).await.unwrap();
+    let cases = [
+        (vec![proto::SectorWrite { condition: None, ..valid.clone() }], "needs expected_version"),
+        (
+            vec![proto::SectorWrite { condition: Some(Condition::Unconditional(false)), ..valid.clone() }],
+            "needs expected_version",
+        ),
+        (vec![proto::SectorWrite { content: None, ..valid.clone() }], "needs data"),
+        (vec![proto::SectorWrite { content: Some(Content::Discard(false)), ..valid.clone() }], "needs data"),
+        (vec![create_write(1, None, &[1; 4097])], "4097 bytes"),
+        (vec![create_write(CAPACITY, None, b"")], "out of range"),
+        (vec![valid.clone(), valid.clone()], "twice"),
+        (Vec::from_iter((0..65).map(|sector| create_write(sector, None, &[1; 4096]))), "65 sectors"),
+        (vec![], "0 sectors"),
+    ];
+    for (writes, cause) in cases {
+        let error = assert_error(server.write(&writes).await, Code::InvalidArgument, Kind::InvalidArgument);
+        assert!(error.message.contains(cause), "expected {cause:?} in {error:?}");
+    }
+    let result = server.get_client().write(proto::WriteRequest { ticket: None, writes: vec![valid] }).await;
+    assert_error(result, Code::InvalidArgument, Kind::InvalidArgument);
+    assert_error(
+        server.read_with(CAPACITY, Mode::Tentative, &[]).await,
+        Code::InvalidArgument,
+        Kind::InvalidArgument,
+    );
+    assert_eq!(server.read(1).await.version, Some(version));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_refuses_until_it_takes_over_and_a_fenced_server_says_so() {
+    let cluster = TestVolume::start(CAPACITY);
+    let signer = cluster.attach();
+    let (credential, addresses) = (cluster.credential.clone(), cluster.addresses.clone());
+    let server = TestServer::start_with(async move {
+        Volume::wait_for_takeover(&credential, &addresses, Options::default()).await.unwrap()
+    })
+    .await;
+    server.wait_for_health(ServingStatus::NotServing).await;
+    assert_error(server.read_with(1, Mode::Current, &[]).await, Code::Unavailable, Kind::Unavailable);
+    signer.write(1, b"key").await.unwrap();
+    drop(signer);
+    server.wait_for_health(ServingStatus::Serving).await;
+    assert!(server.read(1).await.data.starts_with(b"key"));
+
+    let _successor = cluster.attach();
+    server.wait_for_health(ServingStatus::NotServing).await;
+    let error = assert_error(
+        server.write(&[create_write(1, None, b"")]).await,
+        Code::FailedPrecondition,
+        Kind::Fenced,
+    );
+    assert!(error.is_fenced);
+    assert_error(server.read_with(1, Mode::Current, &[]).await, Code::FailedPrecondition, Kind::Fenced);
+}
+
+#[tokio::test]
+async fn a_deadline_ends_a_call_with_the_servers_own_error() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    drop(cluster);
+    let mut request = tonic::Request::new(proto::ReadRequest::default());
+    // Below the library's own timeout.
+    request.set_timeout(Duration::from_secs(4));
+    assert_error(server.get_client().read(request).await, Code::Unavailable, Kind::Unavailable);
+    server.wait_for_health(ServingStatus::NotServing).await;
+}
+
+#[tokio::test]
+async fn a_stream_starts_its_calls_in_order_and_outlives_their_errors() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let create_request = |(ticket, index): (Ticket, u64)| {
+        let writes = vec![create_write(1, None, &index.to_le_bytes())];
+        Some(call::Request::Write(proto::WriteRequest { ticket: Some(ticket), writes }))
+    };
+    let writes = server.issue_tickets(200).await.into_iter().zip(1..).map(create_request);
+    let calls = [None].into_iter().chain(writes).zip(0..).map(|(request, id)| proto::Call {
+        id,
+        timeout_us: 60_000_000,
+        request,
+    });
+    let replies = server.get_client().execute(stream::iter(calls)).await.unwrap().into_inner();
+    let mut replies: Vec<_> = replies.try_collect().await.unwrap();
+    replies.sort_by_key(|reply| reply.id);
+    assert!(
+        matches!(&replies[0].result, Some(reply::Result::Error(error)) if error.kind() == Kind::InvalidArgument)
+    );
+    let get_counter = |reply: &proto::Reply| match &reply.result {
+        Some(reply::Result::Write(response)) => response.version.unwrap().counter,
+        other => panic!("call {} ended with {other:?}", reply.id),
+    };
+    assert!(replies.len() == 201 && replies[1..].iter().map(get_counter).is_sorted());
+    assert!(server.read(1).await.data.starts_with(&200u64.to_le_bytes()));
+}
+
+#[tokio::test]
+async fn a_scan_has_every_sector_and_the_next_only_the_changed_ones() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    server.write(&[create_write(1, None, b"one")]).await.unwrap();
+    let (first_version, sectors) = server.scan(None).await;
+    assert!(sectors.keys().copied().eq(0..CAPACITY) && sectors[&1].data.starts_with(b"one"));
+    server.write(&[create_write(2, None, b"two")]).await.unwrap();
+    let (second_version, sectors) = server.scan(Some(first_version)).await;
+    assert_eq!(sectors, BTreeMap::from([(2, server.read(2).await)]));
+    assert!(server.scan(Some(second_version)).await.1.is_empty());
+}
+
+#[tokio::test]
+async fn a_scan_that_a_fence_interrupts_does_not_pass_for_a_complete_one() {
+    let cluster = TestVolume::start(200_000);
+    let server = TestServer::start(&cluster).await;
+    // With so small a window, the scan waits for this client.
+    let endpoint = Endpoint::try_from(format!("unix:{}/socket", server._directory.path().display())).unwrap();
+    let mut client = VolumeClient::connect(endpoint.initial_stream_window_size(1024)).await.unwrap();
+    let mut scans = Vec::new();
+    for _ in 0..2 {
+        scans.push(client.scan(proto::ScanRequest::default()).await.unwrap().into_inner());
+    }
+    assert_error(client.scan(proto::ScanRequest::default()).await, Code::ResourceExhausted, Kind::Overloaded);
+    let _successor = cluster.attach();
+    server.wait_for_health(ServingStatus::NotServing).await;
+    assert_error(
+        scans.remove(0).try_for_each(async |_| Ok(())).await,
+        Code::FailedPrecondition,
+        Kind::Fenced,
+    );
+}
+
+#[tokio::test]
+async fn reflection_lists_the_services() {
+    let server = TestServer::start_with(pending()).await;
+    let request = reflection::ServerReflectionRequest {
+        host: String::new(),
+        message_request: Some(reflection::server_reflection_request::MessageRequest::ListServices(
+            String::new(),
+        )),
+    };
+    let mut client =
+        reflection::server_reflection_client::ServerReflectionClient::new(server.channel.clone());
+    let mut responses = client.server_reflection_info(stream::iter([request])).await.unwrap().into_inner();
+    let text = format!("{:?}", responses.message().await.unwrap().unwrap());
+    assert!(text.contains("ramvault.v1.Volume") && text.contains("grpc.health.v1.Health"), "{text}");
+}

@@ -1,0 +1,1 @@
+"""The messages of volume.proto, which the build generates."""
