@@ -6,6 +6,7 @@ source "${BASH_SOURCE%/*}/fixtures.sh"
 upgrade_enclaves_first() {
   upgrade_enclaves "$new" "$new" 2
   refuse_conversion 'needs release 0.4.0 or later on host'
+  refuse_addition 'needs release 0.4.0 or later on host'
   upgrade_hosts "$new"
 }
 
@@ -13,6 +14,7 @@ upgrade_enclaves_first() {
 upgrade_hosts_first() {
   upgrade_hosts "$new"
   refuse_conversion 'admits release 0.3.0'
+  refuse_addition 'an enclave of release 0.3.0'
   upgrade_enclaves "$new" "$new" 2
 }
 
@@ -50,6 +52,34 @@ refuse_conversion() {
   grep --quiet "$1" convert.log || fail_check "expected '$1' in: $(<convert.log)"
 }
 
+refuse_addition() {
+  if "$new" create --dir added --hosts-from "$RAMVAULT_DIR" 2>add.log; then fail_check "\`create\` succeeded, expected: $1"; fi
+  grep --quiet "$1" add.log || fail_check "expected '$1' in: $(<add.log)"
+}
+
+# Neither the old commands, with a layout from before the addition, nor an old daemon harm either volume.
+add_volume() {
+  local arguments
+  cp --archive "$RAMVAULT_DIR" stale
+  "$new" create --dir added --hosts-from "$RAMVAULT_DIR" --sectors 64
+  echo second | "$new" write --dir added 1
+  kill "${host_pids[h1]}"
+  wait "${host_pids[h1]}" || true
+  start_host "$old" h1
+  for arguments in 'down --yes --force' rotate-key assign-standbys; do
+    # shellcheck disable=SC2086
+    if "$old" $arguments --dir stale; then fail_check "the old \`$arguments\` succeeded"; fi
+  done
+  if "$old" down --yes --force --dir added; then fail_check "the old \`down\` succeeded for the added volume"; fi
+  kill "${host_pids[h1]}"
+  wait "${host_pids[h1]}" || true
+  start_host "$new" h1
+  wait_until "$new" status
+  wait_until "$new" status --dir added
+  [[ $("$new" read --dir added 1 | head -n 1) == second ]] || fail_check "the added volume lost its sector"
+  "$new" down --dir added --yes
+}
+
 convert_volume() {
   run_with_nbd "$old" refuse_conversion 'a signer of release 0.3.0 is connected'
   run_under_load "$new" convert_with_interruption
@@ -78,6 +108,7 @@ upgrade_deployment() {
   recover_cache_array
   convert_volume
   run_under_load "$new" heal_dead_host
+  run_under_load "$new" add_volume
   if has_no_enclave; then fail_check "the running enclaves are not found, so their erasure cannot be checked"; fi
   erase_volume "$new"
 }

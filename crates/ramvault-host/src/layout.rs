@@ -21,6 +21,8 @@ pub(crate) use selection::ReportedLayouts;
 use serde::{Deserialize, Serialize};
 pub use standbys::{StandbyLayout, StandbyPolicy};
 pub use volumes::VolumeEntry;
+#[cfg(test)]
+pub(crate) use volumes::tests::create_volume_generations;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -82,7 +82,7 @@ fn run_operations_under_faults(layout_arguments: &[&str]) {
                 "no {prefix}"
             );
         }
-        for kind in ["upgrade", "move", "restart-host", "drain", "rotate-key", "migrate"] {
+        for kind in ["upgrade", "move", "restart-host", "drain", "rotate-key", "other-volume", "migrate"] {
             let has_succeeded = |step: &Value| {
                 step["kind"] == kind && step["description"].as_str().unwrap().ends_with("succeeded")
             };

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{Read, Seek, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -70,6 +70,7 @@ impl OperationsTestbed {
             StepKind::Drain => format!("restart-host {} --drain", expect_exits(host)),
             StepKind::RotateKey => "rotate-key".to_owned(),
             StepKind::Down => return self.run_refused_down(step),
+            StepKind::OtherVolume => return self.run_other_volume(step),
             StepKind::Migrate => return self.run_migration(step.duration),
             kind => bail!("{kind:?} is not a command"),
         };
@@ -111,11 +112,18 @@ impl OperationsTestbed {
         command_line: &str,
         kill_delay: Option<Duration>,
     ) -> Result<CommandOutcome> {
+        self.run_directory_command(&self.operator_directories[operator_index], command_line, kill_delay)
+    }
+
+    pub(super) fn run_directory_command(
+        &self,
+        directory: &Path,
+        command_line: &str,
+        kill_delay: Option<Duration>,
+    ) -> Result<CommandOutcome> {
         let (subcommand, arguments) = command_line.split_once(' ').unwrap_or((command_line, ""));
         let mut command = self.fleet.create_command(subcommand);
-        command
-            .args(arguments.split_whitespace())
-            .env("RAMVAULT_DIR", &self.operator_directories[operator_index]);
+        command.args(arguments.split_whitespace()).env("RAMVAULT_DIR", directory);
         let mut error_file = tempfile::tempfile()?;
         command.current_dir(&self.directory).stdout(Stdio::null()).stderr(error_file.try_clone()?);
         let (mut process, start_time) = (command.spawn()?, Instant::now());

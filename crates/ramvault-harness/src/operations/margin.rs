@@ -23,7 +23,8 @@ impl OperationsTestbed {
         let max_down_count = Geometry::STANDARD.loss_tolerance() - MIN_MARGIN;
         let mut previous_joiners = BTreeSet::new();
         loop {
-            let status = self.cluster().get_status();
+            // `down` takes all members of the other volume down at once.
+            let status = self.cluster().get_volume_status()?;
             if is_stopped.load(Ordering::SeqCst) {
                 return Ok(());
             }

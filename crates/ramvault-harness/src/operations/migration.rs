@@ -15,7 +15,8 @@ const MAX_ATTEMPT_COUNT: u32 = 12;
 impl OperationsTestbed {
     /// Creates a local volume with another number of arrays, and returns its directory.
     pub(super) fn create_migration_target(&self) -> Result<PathBuf> {
-        let (layout, directory) = (self.cluster().get_layout(), self.directory.join(TARGET_DIRECTORY_NAME));
+        let (layout, directory) =
+            (self.cluster().get_volume_layout()?, self.directory.join(TARGET_DIRECTORY_NAME));
         let arguments =
             [format!("--arrays={}", layout.arrays.len() + 1), format!("--sectors={}", layout.capacity)];
         let mut command = self.fleet.create_command("up");

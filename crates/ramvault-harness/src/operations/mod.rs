@@ -8,6 +8,7 @@ mod faults;
 mod keys;
 mod margin;
 mod migration;
+mod other_volume;
 mod schedule;
 mod testbed;
 

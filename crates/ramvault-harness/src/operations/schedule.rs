@@ -61,6 +61,8 @@ pub enum StepKind {
     SignerFork,
     /// `down` without `--force` under the signer, which must be refused
     Down,
+    /// `create --hosts-from`, and `down` for that volume during or after the round
+    OtherVolume,
     /// At the end, `migrate` with interruptions and faults, then `down` for the source
     Migrate,
 }
@@ -86,7 +88,7 @@ impl StepKind {
         [&[Self::FileDamage], &[Self::SignerCrash, Self::SignerFork], &[Self::Down]];
 
     pub(super) fn is_command(self) -> bool {
-        Self::COMMANDS.contains(&self) || matches!(self, Self::Down | Self::Migrate)
+        Self::COMMANDS.contains(&self) || matches!(self, Self::Down | Self::OtherVolume | Self::Migrate)
     }
 
     pub fn get_name(self) -> String {
@@ -110,6 +112,8 @@ pub(super) struct Schedule {
     random: ChaCha8Rng,
     /// For `StepKind::EXTRA_GROUPS`, so that a seed's other steps are the same without them.
     extra_random: ChaCha8Rng,
+    /// Likewise for `StepKind::OtherVolume`.
+    volume_random: ChaCha8Rng,
     kinds: Vec<StepKind>,
     topology: Topology,
     /// Commands are drawn without replacement, so that a short run has every kind.
@@ -121,6 +125,7 @@ impl Schedule {
         Self {
             random: ChaCha8Rng::seed_from_u64(!seed),
             extra_random: ChaCha8Rng::seed_from_u64(seed.rotate_left(32)),
+            volume_random: ChaCha8Rng::seed_from_u64(seed.rotate_left(16)),
             kinds: kinds.to_vec(),
             topology,
             unused_commands: Vec::new(),
@@ -168,7 +173,13 @@ impl Schedule {
         std::mem::swap(&mut self.random, &mut self.extra_random);
         let extra_steps = StepKind::EXTRA_GROUPS.iter().filter_map(|group| self.draw_fault(group)).collect();
         std::mem::swap(&mut self.random, &mut self.extra_random);
-        [commands, faults, extra_steps].concat()
+        std::mem::swap(&mut self.random, &mut self.volume_random);
+        let mut volume_step = self.draw_fault(&[StepKind::OtherVolume]);
+        volume_step
+            .iter_mut()
+            .for_each(|step| step.duration = step.duration.filter(|_| self.random.random()));
+        std::mem::swap(&mut self.random, &mut self.volume_random);
+        [commands, faults, extra_steps, Vec::from_iter(volume_step)].concat()
     }
 
     /// Returns a round with a migration, which starts with a fault. A retired volume admits no new signer.

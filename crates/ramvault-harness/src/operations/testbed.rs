@@ -15,6 +15,7 @@ use ramvault_host::{Cluster, ClusterDirectory, ClusterStatus, KeyKind};
 use super::commands::CommandOutcome;
 use super::exits::{ExitCauses, ExitChecker};
 use super::faults::{PowerState, get_state_path};
+use super::other_volume::OtherVolume;
 use super::schedule::{Schedule, Step, StepKind};
 use crate::chaos::FaultRecord;
 use crate::fleet::{Fleet, run_program};
@@ -62,6 +63,7 @@ pub struct OperationsTestbed {
     pub(super) exit_causes: Mutex<ExitCauses>,
     /// Held while the signer is replaced, and while a step needs it to stay.
     pub(super) signer_lock: Mutex<()>,
+    pub(super) other_volume: Mutex<Option<OtherVolume>>,
     pub(super) enclave_path: PathBuf,
     pub(super) last_release: AtomicU32,
     pub(super) directory: PathBuf,
@@ -105,6 +107,7 @@ impl OperationsTestbed {
             power_states: (0..topology.host_count).map(|_| Mutex::default()).collect(),
             exit_causes: Mutex::default(),
             signer_lock: Mutex::default(),
+            other_volume: Mutex::default(),
             enclave_path: enclave_path.to_owned(),
             last_release: AtomicU32::new(1),
             directory: directory.to_owned(),
@@ -154,6 +157,9 @@ impl OperationsTestbed {
             };
             run_round(&[step], true)?;
         }
+        if self.kinds.contains(&StepKind::OtherVolume) {
+            run_round(&[Step { kind: StepKind::OtherVolume, host_index: 1, ..Step::FINAL_MIGRATION }], true)?;
+        }
         if !self.kinds.contains(&StepKind::Migrate) {
             return Ok(false);
         }
@@ -199,7 +205,8 @@ impl OperationsTestbed {
         });
         records.extend(results.iter().flatten().cloned());
         let result = results.into_iter().try_for_each(|result| result.map(drop)).and(margin_result);
-        let result = result.and_then(|()| self.check_daemons()).and_then(|()| self.wait_until_converged());
+        let result = result.and_then(|()| self.check_daemons()).and_then(|()| self.remove_other_volume());
+        let result = result.and_then(|()| self.wait_until_converged());
         result
             .and_then(|status| self.share_control_key().map(|()| status))
             .with_context(|| format!("in the round at {round_start_s:.1} s"))

@@ -13,13 +13,13 @@ use super::commit::CONFLICT_MESSAGE;
 use super::compatibility::check_host_releases;
 use super::create::{PlannedEnclave, count_new_enclaves, create_arrays, explain_placement_error};
 use super::host_set::DirectoryLock;
-use super::replace::is_settled;
+use super::rounds::check_slot_hosts;
 use super::{Cluster, HostSet, Progress, VolumeOptions, is_drained, is_reachable, load_layout, save_layout};
 use crate::control::FounderEnclave;
 use crate::files::remove_path;
 use crate::placement::{AddedArrays, ArrayShape, HostedGroup, PlacementError, plan_added_volume};
 use crate::{
-    ArrayLayout, ArrayRole, Build, ClusterDirectory, ClusterStatus, HostConfig, Layout, SlotId,
+    ArrayLayout, ArrayRole, Build, ClusterDirectory, ClusterStatus, HostConfig, Layout, MemberState, SlotId,
     StandbyOptions,
 };
 
@@ -63,7 +63,7 @@ impl Cluster {
         result?;
         let arrays = cluster.get_volume()?.arrays;
         cluster.wait_for_new_arrays(arrays, progress)?;
-        cluster.refresh_standbys(Some(standby_policy), None)?;
+        cluster.retry_on_conflict(|| cluster.refresh_standbys(Some(standby_policy), None))?;
         Ok(cluster)
     }
 
@@ -140,8 +140,10 @@ impl Cluster {
     /// first commits a generation that drops them.
     fn plan_with_standbys(&self, options: &VolumeOptions) -> Result<(Addition, ClusterStatus)> {
         let (status, base) = (self.get_status(), self.get_layout());
-        if let Ok(addition) = self.plan_addition(options, &base, &status) {
-            return Ok((addition, status));
+        let result = self.plan_addition(options, &base, &status);
+        // The volume may fit once a host has returned, and until then its groups need their standbys most.
+        if result.is_ok() || check_slot_hosts(&base, &status).is_err() {
+            return Ok((result?, status));
         }
         let reduced = self.remove_free_standbys(&base, &status);
         self.plan_addition(options, &reduced, &status)?;
@@ -167,8 +169,10 @@ impl Cluster {
                 standby_hosts: widest.standbys.iter().map(|standby| standby.host.clone()).collect(),
                 shapes: arrays().map(|array| self.get_array_shape(array)).collect(),
                 cache_count: arrays().filter(|array| array.role == ArrayRole::Cache).count(),
+                // A member need not vote, or a lost array would keep its own successor out of its enclaves.
                 is_open: members.all(|member| {
-                    is_settled(layout, member)
+                    member.report.state != MemberState::Unreachable
+                        && member.pending_leave.is_none()
                         && member.report.has_shared_enclave
                         && member.address == layout.get_member(member.get_id()).address
                         && is_available(&member.host)

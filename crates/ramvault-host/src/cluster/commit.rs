@@ -17,6 +17,7 @@ use crate::{ClusterStatus, HostStatus, Layout};
 /// Covers a reinstalled host's recovery of its votes, which it tries every 5 s.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_COMMIT_ATTEMPTS: usize = 8;
 const MIN_LINK_BYTES_PER_SECOND: usize = 100_000;
 /// Competing commands wait a random time up to this before their next ballot.
 const MAX_BALLOT_BACKOFF: Duration = Duration::from_millis(300);
@@ -101,6 +102,18 @@ impl Cluster {
             CONFLICT_MESSAGE
         );
         Ok(())
+    }
+
+    /// Repeats `commit_change`, which plans from the newest layout, while other commands' generations make it fail.
+    pub(super) fn retry_on_conflict<T>(&self, mut commit_change: impl FnMut() -> Result<T>) -> Result<T> {
+        for _ in 1..MAX_COMMIT_ATTEMPTS {
+            let generation = self.get_layout().generation;
+            match commit_change() {
+                Err(_) if self.get_layout().generation > generation => {}
+                result => return result,
+            }
+        }
+        commit_change()
     }
 
     /// Sends `layout` to every host that `status` reached and that lacked it. A host that fails fetches it later.

@@ -29,7 +29,7 @@ pub(super) struct Replacement<'a> {
 }
 
 /// Returns whether the member is healthy, and is the one that `layout` describes.
-pub(super) fn is_settled(layout: &Layout, member: &SlotStatus) -> bool {
+fn is_settled(layout: &Layout, member: &SlotStatus) -> bool {
     let release = layout.get_member(member.get_id()).certificate.release;
     member.counts_toward_margin()
         && member.has_answered()

@@ -151,3 +151,55 @@ impl Layout {
         Ok(())
     }
 }
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+    use crate::files::load_json;
+
+    /// Returns three generations: with one volume, with two, and with the first erased.
+    pub(crate) fn create_volume_generations() -> [Layout; 3] {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.3.0/layout.json");
+        let first = Layout { signature: None, ..load_json(path.as_ref()).unwrap() };
+        let mut arrays = first.arrays.clone();
+        arrays.iter_mut().for_each(|array| array.genesis.credential_key = [7; 32]);
+        let mut second = Layout { generation: first.generation + 1, ..first.clone() };
+        second.add_volume(5, arrays);
+        let mut third = Layout { generation: second.generation + 1, ..second.clone() };
+        third.erase_volume(first.volume_id);
+        [first, second, third]
+    }
+
+    #[test]
+    fn no_generation_drops_or_revives_a_volume() {
+        let [first, second, third] = create_volume_generations();
+        assert!(second.is_newer_than(&first) && third.is_newer_than(&second) && third.is_newer_than(&first));
+        third.validate().unwrap();
+        assert_eq!(third.get_first_array().0, first.arrays.len());
+        let create_later = |layout: &Layout| Layout { generation: third.generation + 1, ..layout.clone() };
+        assert!(!create_later(&first).is_newer_than(&second), "a generation dropped a volume");
+        assert!(!create_later(&second).is_newer_than(&third), "a generation revived a volume");
+    }
+
+    #[test]
+    fn a_layout_with_an_added_volume_lacks_a_field_that_the_old_release_requires() {
+        let has_capacity = |layout: Layout| serde_json::to_value(layout).unwrap().get("capacity").is_some();
+        assert_eq!(create_volume_generations().map(has_capacity), [true, false, false]);
+    }
+
+    #[test]
+    fn volumes_that_do_not_match_the_arrays_are_refused() {
+        let damages: [fn(&mut Layout); 5] = [
+            |layout| layout.volumes[1].arrays.end += 1,
+            |layout| layout.volumes[1].arrays.start -= 1,
+            |layout| layout.volumes[0].is_erased = false,
+            |layout| layout.volumes.truncate(1),
+            |layout| layout.erase_volume(layout.volumes[1].id),
+        ];
+        for damage in damages {
+            let [.., mut layout] = create_volume_generations();
+            damage(&mut layout);
+            assert!(layout.validate().is_err());
+        }
+    }
+}

@@ -70,6 +70,9 @@ fn the_loss_and_recovery_of_a_volume_spare_the_others_in_its_enclaves() {
     load.wait_for_progress();
     wait_until("`status` succeeds for the first volume", || first.run(&["status"]).status.success());
     assert!(!second.run(&["status"]).status.success());
+    let third = add_volume(&second, &SIZE);
+    assert!(!list_pids(&third).is_disjoint(&list_pids(&first)));
+    assert_success(third.run(&["down"]));
 
     let scrape_metrics =
         || scrape_address(first.cluster().deployment().hosts[0].metrics_address.as_ref().unwrap());

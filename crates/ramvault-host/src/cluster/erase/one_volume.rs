@@ -5,18 +5,15 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use ramvault_protocol::{ArrayId, Epoch};
 
 use super::{EraseScope, Erasure, check_unlisted_hosts, check_volume_is_unused, stop_local_host};
-use crate::cluster::commit::has_volume_on_hosts;
+use crate::cluster::commit::{CONFLICT_MESSAGE, has_volume_on_hosts};
 use crate::cluster::{Cluster, HostSet, is_reachable, load_layout};
 use crate::control::{Access, ChangeRequest, HostClient, Request};
 use crate::status::STATUS_TIMEOUT;
 use crate::{ClusterDirectory, ClusterStatus, LOCAL_HOST_NAME, Layout, VolumeEntry};
-
-/// Each generation that another command commits meanwhile costs one.
-const MAX_COMMIT_ATTEMPTS: usize = 8;
 
 impl Cluster {
     /// Returns `None` unless a volume was added to the directory's deployment, or the directory was made for one.
@@ -68,7 +65,7 @@ impl Cluster {
         let Some(id) = erased_id else {
             // Any new generation ends the founders of an interrupted `create`.
             if has_volume_on_hosts(&status) && !self.is_local_cluster_gone()? {
-                self.commit_erasure(None)?;
+                self.retry_on_conflict(|| self.commit_erasure(None))?;
             }
             return Ok(Erasure::NoVolume);
         };
@@ -77,33 +74,25 @@ impl Cluster {
             // The deployment was erased from another directory. A host that still has another volume refuses.
             return self.erase_deployment(is_dispensable, None);
         }
+        let has_other_volume = || !self.get_layout().list_volumes().iter().all(is_dispensable);
         let mut max_epoch = None;
         if let Some(volume) = self.get_layout().find_volume(id).filter(|volume| !volume.is_erased) {
             max_epoch = (!is_forced).then(|| check_volume_is_unused(self, &volume)).transpose()?;
             check_unlisted_hosts(self, is_forced)?;
-            if !self.get_layout().list_volumes().iter().all(is_dispensable) {
+            if has_other_volume() {
                 // No member is wiped unless the layout can change.
                 let status = self.settle_layout()?;
                 self.wipe_volume(id, max_epoch.take(), &status)?;
             }
         }
-        for attempt in 1.. {
-            let base = self.get_layout();
-            if base.list_volumes().iter().all(is_dispensable) {
-                return self.erase_deployment(is_dispensable, max_epoch);
-            }
-            match self.commit_erasure(Some(id)) {
-                Err(_) if self.get_layout().generation > base.generation && attempt < MAX_COMMIT_ATTEMPTS => {
-                }
-                result => {
-                    result.context(
-                        "the volume's members may be wiped, but the layout still has it; run `down` again",
-                    )?;
-                    break;
-                }
-            }
+        let commit_erasure = || if has_other_volume() { self.commit_erasure(Some(id)) } else { Ok(()) };
+        self.retry_on_conflict(commit_erasure)
+            .context("the volume's members may be wiped, but the layout still has it; run `down` again")?;
+        if has_other_volume() {
+            self.finish_erasure(id)
+        } else {
+            self.erase_deployment(is_dispensable, max_epoch)
         }
-        self.finish_erasure(id)
     }
 
     /// Returns `None` if no `create` in the directory got as far as a credential.
@@ -154,9 +143,8 @@ impl Cluster {
             self.publish_layout(base, &status);
             return Ok(());
         }
-        if base.generation > generation {
-            bail!("other commands keep changing the layout");
-        }
+        // The caller's check for another volume is outdated then.
+        ensure!(base.generation == generation, CONFLICT_MESSAGE);
         let mut layout = Layout::clone(&base);
         id.into_iter().for_each(|id| layout.erase_volume(id));
         self.commit_generation(&base, layout, &status)

@@ -58,3 +58,37 @@ fn a_controller_refuses_the_session_of_an_unknown_host() {
     service.check_session(LOCAL_HOST_NAME).unwrap();
     assert!(get_error("other").contains("neither the layout nor hosts.toml"));
 }
+
+#[test]
+fn a_host_with_several_volumes_refuses_the_old_release_and_the_erasure_of_unnamed_volumes() {
+    let (root, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (directory, address) = (ClusterDirectory::new(root.path()), listener.local_addr().unwrap());
+    KeyKind::ALL.iter().for_each(|&kind| assert!(directory.generate_key(kind).unwrap()));
+    let (keyring, service) =
+        (Keyring::load_for_operator(&directory).unwrap(), create_service(directory, address));
+    let [first, second, _] = crate::layout::create_volume_generations();
+    *service.layout.lock() = Some(Arc::new(second.clone()));
+    let client = HostClient { host: service.config.clone(), keyring, volume_id: Some(first.volume_id) };
+    let send_request = |request, supports_volumes| {
+        let client = client.clone();
+        std::thread::spawn(move || client.send_request::<()>(request));
+        let stream = listener.accept().unwrap().0.into();
+        let (_channel, caller, envelope) =
+            accept_request(stream, LOCAL_HOST_NAME, &service.keyring, &|| true).unwrap();
+        let result =
+            service.handle_request(&caller, Envelope { supports_volumes, ..envelope }, None, &mut None);
+        result.map(drop).map_err(|error| error.to_string())
+    };
+    let create_erasure = |layout: &Layout| {
+        Request::Change(ChangeRequest::EraseArrays {
+            array_ids: layout.list_array_ids(|_| true),
+            max_epoch: None,
+        })
+    };
+    assert!(send_request(create_erasure(&second), false).unwrap_err().contains("need release 0.4.0"));
+    for request in [Request::EraseVolume, create_erasure(&first)] {
+        assert!(send_request(request, true).unwrap_err().contains("also serves volume"));
+    }
+    assert_eq!(send_request(create_erasure(&second), true), Ok(()));
+    assert!(service.get_layout().is_none());
+}
