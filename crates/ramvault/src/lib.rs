@@ -40,6 +40,7 @@ mod error;
 mod lost_sectors;
 mod manifest_key;
 mod memory;
+mod memory_keeper;
 mod metrics;
 mod migration;
 mod online_migration;

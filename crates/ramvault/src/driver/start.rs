@@ -19,6 +19,7 @@ use super::network::Network;
 use super::owner::{AttachResult, Owner};
 use super::{Driver, reserve_descriptors};
 use crate::memory::{does_volume_fit, watch_available_memory};
+use crate::memory_keeper::start_memory_keeper;
 use crate::{Addresses, Credential, Error, Options, set_thread_cpus};
 
 /// An epoll instance, its clone for the endpoints, and an eventfd.
@@ -69,7 +70,13 @@ impl Driver {
         let config = options.create_volume_config(|| does_volume_fit(sector_count, addresses));
         let volume = create_state(layout, config, Timestamp::ZERO);
         let start_job = |job: TableJob| Builder::new().name("ramvault-table".into()).spawn(|| job.run());
-        let table_threads: io::Result<_> = volume.create_table_jobs().into_iter().map(start_job).collect();
+        let table_threads: io::Result<Vec<_>> =
+            volume.create_table_jobs().into_iter().map(start_job).collect();
+        let table_threads = table_threads.map_err(convert_error)?;
+        // A probe has no tables, and those of a small volume are freed within milliseconds.
+        if !table_threads.is_empty() {
+            start_memory_keeper().map_err(convert_error)?;
+        }
         let node = Arc::new(LocalNode::client(&credential.credential_key));
         let mut volume_group = ArrayGroup::new(Arc::clone(&node)).map_err(convert_error)?;
         let home_groups = (0..home_thread_count).map(|_| ArrayGroup::new(Arc::clone(&node)));
@@ -119,7 +126,7 @@ impl Driver {
             watch_available_memory(sector_count, &driver.is_memory_short).map_err(convert_error)?;
         }
         let (mut owner, attach_receiver) = Owner::new(Arc::clone(&driver), volume, polling_duration);
-        owner.table_threads = table_threads.map_err(convert_error)?;
+        owner.table_threads = table_threads;
         let cpus = options.tuning.volume_thread_cpus.clone();
         let run_thread = move || {
             set_thread_cpus(&cpus);

@@ -1,0 +1,163 @@
+//! Lets a dead signer's sockets close before its memory is freed (`journal/takeover.md`).
+//!
+//! The kernel frees a process's memory first, which hides its death from a standby for 120 ms per million sectors.
+//! The *keeper* is a second process with the same address space, so that work moves to the keeper's exit. It has one
+//! descriptor, a pipe from the signer, and may only read and exit. Without a keeper, a takeover is merely slower.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{c_int, c_void};
+use std::os::fd::{AsRawFd, IntoRawFd};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
+use std::{io, process, ptr, thread};
+
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, sock_filter, sock_fprog};
+
+const STACK_BYTES: usize = 64 << 10;
+
+/// The process that has started a keeper. A forked child needs its own.
+static SIGNER_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
+
+/// Starts this process's keeper, unless it has one. The keeper lasts until this process exits or calls `exec`.
+pub(crate) fn start_memory_keeper() -> io::Result<()> {
+    if SIGNER_PROCESS_ID.swap(process::id(), Relaxed) == process::id() {
+        return Ok(());
+    }
+    let (reader, writer) = io::pipe()?;
+    let (sender, receiver) = mpsc::channel::<()>();
+    let reader_descriptor = reader.as_raw_fd();
+    thread::Builder::new().name("ramvault-keeper".into()).spawn(move || {
+        let result = isolate_thread(reader_descriptor);
+        drop(sender);
+        if result.is_ok() {
+            run_keeper_process(reader_descriptor);
+        }
+    })?;
+    // The thread has its own copy of `reader` once it has dropped `sender`.
+    let _ = receiver.recv();
+    drop(reader);
+    // Only the end of this process may close it.
+    let _ = writer.into_raw_fd();
+    Ok(())
+}
+
+/// Leaves this thread, and so the keeper, no signal handler to run and no descriptor but `kept_descriptor`.
+fn isolate_thread(kept_descriptor: c_int) -> io::Result<()> {
+    // SAFETY: `signals` is initialized before its use. `CLOSE_RANGE_UNSHARE` gives this thread a descriptor table of
+    // its own before it closes any, and the thread uses no other descriptor afterwards.
+    let is_isolated = unsafe {
+        let mut signals = std::mem::zeroed();
+        let close_range = |first: c_int, last: c_int| {
+            libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE)
+        };
+        libc::sigfillset(&mut signals) == 0
+            && libc::pthread_sigmask(libc::SIG_SETMASK, &signals, ptr::null_mut()) == 0
+            && close_range(kept_descriptor + 1, c_int::MAX) == 0
+            && (kept_descriptor == 0 || close_range(0, kept_descriptor - 1) == 0)
+    };
+    if is_isolated { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Returns when the keeper has exited, or could not be started.
+fn run_keeper_process(descriptor: c_int) {
+    let stack = Vec::leak(vec![0_u128; STACK_BYTES / size_of::<u128>()]);
+    // SAFETY: the stack is aligned and never freed. The keeper shares this thread's `errno`, which lives until
+    // `waitpid` has returned. Without an exit signal, the program's own `wait` calls do not see the keeper.
+    unsafe {
+        let argument = ptr::without_provenance_mut(descriptor as usize);
+        let id =
+            libc::clone(wait_for_signer_exit, stack.as_mut_ptr_range().end.cast(), libc::CLONE_VM, argument);
+        while id > 0
+            && libc::waitpid(id, ptr::null_mut(), libc::__WCLONE) < 0
+            && io::Error::last_os_error().kind() == io::ErrorKind::Interrupted
+        {}
+    }
+}
+
+/// The keeper's only code. It must not allocate, lock or panic.
+extern "C" fn wait_for_signer_exit(descriptor: *mut c_void) -> c_int {
+    let create_instruction = |code: u32, k: u32, jt: u8| sock_filter { code: code as u16, jt, jf: 0, k };
+    // The signer can write to the keeper's stack, and so must gain nothing from it, as after dropping its privileges.
+    let mut filter = [
+        create_instruction(BPF_LD | BPF_W | BPF_ABS, 0, 0),
+        create_instruction(BPF_JMP | BPF_JEQ | BPF_K, libc::SYS_read as u32, 2),
+        create_instruction(BPF_JMP | BPF_JEQ | BPF_K, libc::SYS_exit as u32, 1),
+        create_instruction(BPF_RET | BPF_K, libc::SECCOMP_RET_KILL_PROCESS, 0),
+        create_instruction(BPF_RET | BPF_K, libc::SECCOMP_RET_ALLOW, 0),
+    ];
+    let program = sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    // SAFETY: each pointer is to a local variable. `syscall` touches no state of the C library but `errno`.
+    unsafe {
+        // A signal to the signer's process group then spares the keeper.
+        libc::syscall(libc::SYS_setsid);
+        if libc::syscall(libc::SYS_prctl, libc::PR_SET_NO_NEW_PRIVS, 1_usize, 0_usize, 0_usize, 0_usize) == 0
+            && libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, 0_usize, &raw const program)
+                == 0
+        {
+            libc::syscall(libc::SYS_read, descriptor, &mut 0_u8, 1_usize);
+        }
+    }
+    0
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::process::{Command, Stdio};
+    use std::time::{Duration, Instant};
+
+    use rustix::process::{Pid, Signal, kill_process};
+
+    use super::*;
+
+    const SIGNER_VARIABLE: &str = "RAMVAULT_TEST_IS_SIGNER";
+
+    #[track_caller]
+    fn wait_for_value<T>(mut find_value: impl FnMut() -> Option<T>) -> T {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            if let Some(value) = find_value() {
+                return value;
+            }
+            assert!(Instant::now() < deadline, "the condition did not hold within 60 s");
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    fn read_status(id: &str) -> String {
+        std::fs::read_to_string(format!("/proc/{id}/status")).unwrap_or_default()
+    }
+
+    /// The keeper is stopped during the kill, so that the order is certain.
+    #[test]
+    fn a_killed_signer_closes_its_descriptors_while_the_keeper_has_its_memory() {
+        if std::env::var_os(SIGNER_VARIABLE).is_some() {
+            start_memory_keeper().unwrap();
+            return drop(io::stdin().read(&mut [0]));
+        }
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.arg("a_killed_signer_closes_its_descriptors").env(SIGNER_VARIABLE, "1");
+        let mut signer = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let keeper_id = wait_for_value(|| {
+            let ids = std::fs::read_dir("/proc")
+                .unwrap()
+                .filter_map(|entry| entry.ok()?.file_name().into_string().ok());
+            let lines = [format!("PPid:\t{}\n", signer.id()), "Seccomp:\t2".into(), "NoNewPrivs:\t1".into()];
+            ids.into_iter().find(|id| lines.iter().all(|line| read_status(id).contains(line)))
+        });
+        assert_eq!(std::fs::read_dir(format!("/proc/{keeper_id}/fd")).unwrap().count(), 1);
+        let send_signal =
+            |signal| kill_process(Pid::from_raw(keeper_id.parse().unwrap()).unwrap(), signal).unwrap();
+        send_signal(Signal::STOP);
+        wait_for_value(|| read_status(&keeper_id).contains("(stopped)").then_some(()));
+
+        signer.kill().unwrap();
+        signer.wait_with_output().unwrap();
+        let has_memory = || read_status(&keeper_id).contains("VmRSS");
+        assert!(has_memory(), "the keeper has ended with the signer");
+        send_signal(Signal::CONT);
+        wait_for_value(|| (!has_memory()).then_some(()));
+    }
+}
