@@ -17,7 +17,7 @@ const MAX_FIRST_WINDOW: Duration = Duration::from_millis(250);
 const PARTIAL_BATCH_COUNT: f64 = 3.0;
 /// A shorter first window is not limited by a slow link, and its overload needs an early estimate.
 const MIN_BATCH_DURATION: Duration = Duration::from_millis(50);
-/// A call keeps half of its time for the variation between calls, but at most this.
+/// A call keeps two thirds of its time for the variation between calls, but at most this.
 const MAX_MARGIN: Duration = Duration::from_secs(1);
 /// No call is refused until calls have really queued for 1 / this of its budget.
 const MAX_EXTRAPOLATION_FACTOR: u32 = 16;
@@ -41,7 +41,7 @@ impl DelayEstimate {
             return Ok(());
         }
         let slack = timeout.saturating_sub(self.min_latency);
-        let budget = slack - (slack / 2).min(MAX_MARGIN);
+        let budget = slack - (slack - slack / 3).min(MAX_MARGIN);
         let delay = self.delay_per_call.saturating_mul(open_count.try_into().unwrap_or(u32::MAX));
         if delay <= budget || self.queue_delay < budget / MAX_EXTRAPOLATION_FACTOR {
             return Ok(());

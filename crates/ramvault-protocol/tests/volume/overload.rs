@@ -23,6 +23,8 @@ const DEADLINE: Option<Duration> = Some(Duration::from_millis(50));
 #[derive(Clone, Copy, Debug, Default)]
 struct Tally {
     success_count: u32,
+    /// The successes that took over half of their own timeout.
+    slow_count: u32,
     /// Refused before the volume saw the call.
     refusal_count: u32,
     /// Failed later, without effect.
@@ -31,7 +33,8 @@ struct Tally {
 }
 
 struct Load {
-    state: VolumeState<()>,
+    /// A call's context is the time at which half of its timeout has passed.
+    state: VolumeState<Option<Duration>>,
     arrays: Vec<(ModelArray, Connection)>,
     now: Duration,
     /// The link's time for one sector.
@@ -95,7 +98,12 @@ impl Load {
             expected_version: None,
         };
         let operation = if self.is_reading { Operation::Read { sector } } else { Operation::Write(write) };
-        self.state.submit_with_deadline(self.now, operation, timeout.map(|timeout| self.now + timeout), ());
+        self.state.submit_with_deadline(
+            self.now,
+            operation,
+            timeout.map(|timeout| self.now + timeout),
+            timeout.map(|timeout| self.now + timeout / 2),
+        );
     }
 
     fn run_step(&mut self) {
@@ -124,7 +132,11 @@ impl Load {
         self.state.handle_timeout(self.now);
         while let Some(completion) = self.state.poll_completion() {
             match completion.result {
-                Ok(_) => self.tally.success_count += 1,
+                Ok(_) => {
+                    self.tally.success_count += 1;
+                    self.tally.slow_count +=
+                        u32::from(completion.context.is_some_and(|time| time < self.now));
+                }
                 Err(VolumeError::OutcomeUnknown(_)) => self.tally.unknown_count += 1,
                 Err(_) => self.tally.failure_count += 1,
             }
@@ -170,6 +182,7 @@ fn an_overload_keeps_its_goodput_and_is_refused_at_once() {
                 "{factor} times {capacity}/s, timeout {timeout:?}, is_reading {is_reading}: {tally:?}"
             );
             assert!(tally.success_count >= capacity * seconds / 100 * 95, "{context}");
+            assert!(tally.slow_count * 20 < tally.success_count, "{context}");
             assert!(tally.unknown_count * 1_000 < tally.success_count, "{context}");
             assert!(tally.failure_count * 20 < tally.refusal_count.max(tally.success_count), "{context}");
         }
