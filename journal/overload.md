@@ -46,3 +46,21 @@ So the goodput is 87 to 95%. Ten times the load has run only in virtual time, wh
 | the first estimate allows for partly delivered batches, three runs | 42,752 to 44,838 | 0 | 1.05 to 1.06 |
 
 Removing the hedges did not end the timeouts. With 17 MB requested at once, the connections got so unequal shares that latencies ranged from 0.1 to 5 s around a mean of 3. The window keeps that backlog in the writer's queue, which has an order.
+
+## The budget
+
+With half of the time as the budget, the slowest successes took 1.5 times the median, and the second check had to refuse the rest. These runs used 12 vCPUs of a shared AMD EPYC for the enclaves, the signer and the generator, with 300,000 loaded sectors, 64 homes, and `update_many` for 2 or 3 s from an idle start. Without deadlines the goodput was 133,000 to 162,000/s. Each cell has two runs.
+
+| offered, deadline | budget | thousand successes/s | p99, ms | late refusals, % of all refusals | `OutcomeUnknown`, % of calls |
+|---|---|---|---|---|---|
+| 400,000/s, 50 ms | 1/2 | 149, 125 | 43, 48 | 3.5, 3.8 | 0, 0.05 |
+| | **1/3** | 150, 136 | 31, 32 | 0.16, 0.08 | 0, 0 |
+| | 1/4, one run | 124 | 29 | 0 | 0 |
+| 2,000,000/s, 50 ms | 1/2 | 135, 142 | 53, 49 | 1.3, 0.9 | 0.01, 0.04 |
+| | **1/3** | 130, 145 | 41, 35 | 0.24, 0.12 | 0.04, 0.01 |
+| 400,000/s, 20 ms | 1/2 | 108, 109 | 25, 25 | 14, 12 | 1.0, 1.0 |
+| | **1/3** | 108, 113 | 21, 21 | 12, 6 | 0.5, 0.12 |
+
+A smaller budget costs goodput, because a shorter backlog fills smaller batches. It also refuses a burst sooner: with 50 ms, behind 17 ms of work instead of 25. A deadline of 20 ms misses the targets on this machine, where latencies were about 5 ms above the estimate.
+
+Tried and removed: raising the estimate, up to twofold, while over 1% of the admitted writes were refused late. With 20 ms, late refusals went from 51,308 to 34,063 at one rate, and from 24,517 to 34,522 at the other.

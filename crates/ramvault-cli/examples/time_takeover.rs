@@ -1,7 +1,7 @@
 //! Prints the time from a signer's `SIGKILL` to its standby's first commit, and the signer's attach and load.
 //!
 //! Usage: `time_takeover CLUSTER_DIRECTORY [read-cache]`. It fences a connected signer, and rewrites sector 0 unchanged.
-//! With `read-cache`, no signer loads the volume. The kernel frees a dead signer's memory before it closes its sockets.
+//! With `read-cache`, no signer loads the volume.
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};

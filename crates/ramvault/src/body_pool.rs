@@ -1,6 +1,6 @@
 //! Keeps the bodies of this process in huge pages (`journal/preload.md`).
 //!
-//! The kernel frees a killed process's memory before it closes its sockets, so a standby's takeover waits for each page.
+//! They take fewer page faults, and the kernel frees them faster after a crash.
 
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
