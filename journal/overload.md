@@ -64,3 +64,8 @@ With half of the time as the budget, the slowest successes took 1.5 times the me
 A smaller budget costs goodput, because a shorter backlog fills smaller batches. It also refuses a burst sooner: with 50 ms, behind 17 ms of work instead of 25. A deadline of 20 ms misses the targets on this machine, where latencies were about 5 ms above the estimate.
 
 Tried and removed: raising the estimate, up to twofold, while over 1% of the admitted writes were refused late. With 20 ms, late refusals went from 51,308 to 34,063 at one rate, and from 24,517 to 34,522 at the other.
+
+## A backlog without successes
+
+On a machine with a load of 60, one run with deadlines fell to 878 updates/s, against 33,501 without. It did not recur, so its cause is inferred: only successes fed the estimate. Once the caller's own task queue is longer than the deadline, no update succeeds, the estimate expires, and every call is admitted and prolongs that queue.
+`an_overload_recovers_from_a_backlog_in_which_every_call_misses_its_deadline` shows that state in virtual time. A missed deadline now counts as a sample, unless one of the call's arrays is silent, unavailable or paused.

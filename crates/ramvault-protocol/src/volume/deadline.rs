@@ -50,6 +50,22 @@ impl<C> VolumeState<C> {
         Ok(())
     }
 
+    /// A backlog that lets no call succeed must still yield an estimate, or it would last. A call that has waited for a
+    /// silent or paused array says nothing about the others.
+    pub(super) fn record_missed_deadline(&mut self, id: OperationId) {
+        let operation = &self.scheduler[id];
+        let Some(timeout) = operation.timeout else { return };
+        let is_stalled = |array: usize| {
+            let state = &self.arrays[array];
+            state.silent_since.is_some_and(|since| since + timeout / 2 <= self.now)
+                || state.unavailability.is_some()
+                || state.members.is_spare_memory_full
+        };
+        if !operation.homes.iter().copied().chain([self.layout.cache_array()]).any(is_stalled) {
+            self.delay_meter.record_sample(timeout, operation.preceding_count);
+        }
+    }
+
     /// Makes the operation, if it is open, fail at exactly `deadline`.
     pub fn set_deadline(&mut self, id: OperationId, deadline: Option<Timestamp>) {
         if let Some(deadline) = deadline.filter(|_| self.scheduler.is_open(id)) {

@@ -8,9 +8,9 @@ use crate::Timestamp;
 
 /// Fewer open calls are no backlog, so a call behind them is always admitted.
 const MIN_BACKLOG_COUNT: usize = 64;
-/// At ten times the capacity, each success of a window lets ten more calls in.
-const WINDOW_SUCCESS_COUNT: usize = 16;
-/// An estimate lasts for this long without a success, or for its queue delay.
+/// At ten times the capacity, each sample of a window lets ten more calls in.
+const WINDOW_SAMPLE_COUNT: usize = 16;
+/// An estimate lasts for this long without a sample, or for its queue delay.
 const MIN_LIFETIME: Duration = Duration::from_millis(100);
 /// The first window of a backlog has no estimate to take its lifetime from.
 const MAX_FIRST_WINDOW: Duration = Duration::from_millis(250);
@@ -52,16 +52,16 @@ impl DelayEstimate {
 
 #[derive(Default)]
 struct Window {
-    success_count: usize,
+    sample_count: usize,
     total_latency: Duration,
-    /// The calls that were open when each success began.
+    /// The calls that were open when each sample began.
     total_open_count: usize,
 }
 
 /// Decayed sums over about one turnover of the backlog.
 #[derive(Default)]
 struct Sums {
-    success_count: f64,
+    sample_count: f64,
     seconds: f64,
     queue_seconds: f64,
     open_count: f64,
@@ -70,7 +70,7 @@ struct Sums {
 #[derive(Default)]
 pub(super) struct DelayMeter {
     window: Window,
-    /// Set by the first success of a backlog, so that the stall that caused it is not taken for slow service.
+    /// Set by the first sample of a backlog, so that the stall that caused it is not taken for slow service.
     window_start_time: Option<Timestamp>,
     sums: Sums,
     min_latency: Option<Duration>,
@@ -81,12 +81,16 @@ pub(super) struct DelayMeter {
 }
 
 impl DelayMeter {
-    /// Failures do not count: those of a silent home say nothing about the others.
     pub fn record_success(&mut self, latency: Duration, open_count: usize) {
-        self.window.success_count += 1;
+        self.min_latency = Some(self.min_latency.map_or(latency, |earlier| earlier.min(latency)));
+        self.record_sample(latency, open_count);
+    }
+
+    /// Takes a success, or a call that a backlog has kept until its deadline.
+    pub fn record_sample(&mut self, latency: Duration, open_count: usize) {
+        self.window.sample_count += 1;
         self.window.total_latency = self.window.total_latency.saturating_add(latency);
         self.window.total_open_count += open_count;
-        self.min_latency = Some(self.min_latency.map_or(latency, |earlier| earlier.min(latency)));
     }
 
     pub fn get_min_latency(&self) -> Duration {
@@ -97,11 +101,11 @@ impl DelayMeter {
     pub fn update_estimate(&mut self, now: Timestamp, open_count: usize) -> DelayEstimate {
         let start_time = self.window_start_time.filter(|_| now < self.estimate.expiry_time);
         match start_time {
-            Some(_) if self.window.success_count < WINDOW_SUCCESS_COUNT => {}
+            Some(_) if self.window.sample_count < WINDOW_SAMPLE_COUNT => {}
             Some(start_time) => self.finish_window(now, now - start_time, open_count),
             None => {
                 let has_backlog =
-                    mem::take(&mut self.window).success_count > 0 && open_count >= MIN_BACKLOG_COUNT;
+                    mem::take(&mut self.window).sample_count > 0 && open_count >= MIN_BACKLOG_COUNT;
                 (self.window_start_time, self.sums) = (has_backlog.then_some(now), Sums::default());
                 let expiry_time =
                     if has_backlog { now.saturating_add(MAX_FIRST_WINDOW) } else { Timestamp::ZERO };
@@ -113,23 +117,23 @@ impl DelayMeter {
 
     fn finish_window(&mut self, now: Timestamp, duration: Duration, open_count: usize) {
         let window = mem::take(&mut self.window);
-        let (success_count, min_latency) = (window.success_count as f64, self.get_min_latency());
-        let mean_latency = window.total_latency / window.success_count as u32;
+        let (sample_count, min_latency) = (window.sample_count as f64, self.get_min_latency());
+        let mean_latency = window.total_latency / window.sample_count as u32;
         let queue_delay = mean_latency.saturating_sub(min_latency).saturating_add(self.input_delay);
         let turnover_count = open_count.max(MIN_BACKLOG_COUNT) as f64;
-        let (sums, decay) = (&mut self.sums, turnover_count / (turnover_count + success_count));
+        let (sums, decay) = (&mut self.sums, turnover_count / (turnover_count + sample_count));
         // Reads finish in batches, of which a few more are partly delivered when the first one ends.
-        if sums.success_count == 0.0 && duration >= MIN_BATCH_DURATION {
-            sums.success_count = PARTIAL_BATCH_COUNT * success_count;
+        if sums.sample_count == 0.0 && duration >= MIN_BATCH_DURATION {
+            sums.sample_count = PARTIAL_BATCH_COUNT * sample_count;
         }
-        sums.success_count = sums.success_count * decay + success_count;
+        sums.sample_count = sums.sample_count * decay + sample_count;
         sums.seconds = sums.seconds * decay + duration.as_secs_f64();
-        sums.queue_seconds = sums.queue_seconds * decay + success_count * queue_delay.as_secs_f64();
+        sums.queue_seconds = sums.queue_seconds * decay + sample_count * queue_delay.as_secs_f64();
         sums.open_count = sums.open_count * decay + window.total_open_count as f64;
         // Both are Little's law. The latency overstates the delay after a stall, and the rate beside a silent home.
-        let seconds_per_call = (sums.queue_seconds / sums.open_count).min(sums.seconds / sums.success_count);
+        let seconds_per_call = (sums.queue_seconds / sums.open_count).min(sums.seconds / sums.sample_count);
         let has_backlog =
-            open_count.max(window.total_open_count / window.success_count) >= MIN_BACKLOG_COUNT / 2;
+            open_count.max(window.total_open_count / window.sample_count) >= MIN_BACKLOG_COUNT / 2;
         self.window_start_time = has_backlog.then_some(now);
         self.estimate = DelayEstimate {
             min_latency,

@@ -77,6 +77,7 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn expire_operation(&mut self, id: OperationId, error: VolumeError) {
+        self.record_missed_deadline(id);
         self.counters.timeout_count += 1;
         self.scheduler.has_expired_waiters = true;
         self.fail_operation(id, error);

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::volume::{
-    DelayEstimate, Operation, SectorWrite, VolumeConfig, VolumeError, VolumeLayout, VolumeState, WriteRouting,
+    DelayEstimate, Operation, OperationId, Outcome, SectorWrite, UpdateDecision, VolumeConfig, VolumeError,
+    VolumeLayout, VolumeState, WriteRouting,
 };
 use ramvault_protocol::{ArrayCommand, ArrayEvent};
 
@@ -44,6 +45,11 @@ struct Load {
     events: VecDeque<(Duration, usize, ArrayEvent)>,
     silent_arrays: Range<usize>,
     is_reading: bool,
+    /// If set, the calls are updates. Their functions run in turn, also after their deadline, and each takes this long.
+    function_duration: Option<Duration>,
+    /// When each update's function returns.
+    open_functions: VecDeque<(Duration, OperationId)>,
+    caller_idle_time: Duration,
     estimate: DelayEstimate,
     call_count: u64,
     tally: Tally,
@@ -72,6 +78,9 @@ impl Load {
             events: VecDeque::new(),
             silent_arrays: 0..0,
             is_reading: false,
+            function_duration: None,
+            open_functions: VecDeque::new(),
+            caller_idle_time: Duration::ZERO,
             estimate: DelayEstimate::default(),
             call_count: 0,
             tally: Tally::default(),
@@ -92,6 +101,12 @@ impl Load {
             return self.tally.refusal_count += 1;
         }
         let sector = self.call_count * 2_654_435_761 % u64::from(SECTOR_COUNT);
+        if let Some(duration) = self.function_duration {
+            let id = self.state.begin_update(self.now, sector, |_| None).unwrap().id;
+            self.state.set_deadline(id, timeout.map(|timeout| self.now + timeout));
+            self.caller_idle_time = self.caller_idle_time.max(self.now + self.round_trip * 2) + duration;
+            return self.open_functions.push_back((self.caller_idle_time, id));
+        }
         let write = SectorWrite {
             sector,
             body: Some(Arc::new(SecretBytes::zeroed(8).into())),
@@ -130,8 +145,12 @@ impl Load {
             self.state.handle_event(self.now, array, event);
         }
         self.state.handle_timeout(self.now);
+        while let Some((_, id)) = self.open_functions.pop_front_if(|(time, _)| *time <= self.now) {
+            self.state.finish_update(self.now, id, UpdateDecision::Keep, None);
+        }
         while let Some(completion) = self.state.poll_completion() {
             match completion.result {
+                Ok(Outcome::UpdateReady(_)) => {}
                 Ok(_) => {
                     self.tally.success_count += 1;
                     self.tally.slow_count +=
@@ -195,6 +214,16 @@ fn a_sustainable_load_is_admitted_again_after_an_overload() {
     load.run(200_000, DEADLINE, 500 * MILLISECOND);
     load.run(10_000, DEADLINE, 100 * MILLISECOND);
     assert_eq!(load.run(10_000, DEADLINE, 500 * MILLISECOND).count_errors(), 0);
+}
+
+#[test]
+fn an_overload_recovers_from_a_backlog_in_which_every_call_misses_its_deadline() {
+    let function_duration = Some(Duration::from_secs(1) / 10_000);
+    let mut load = Load { function_duration, ..Load::start(1_000_000, MILLISECOND) };
+    load.caller_idle_time = load.now + 300 * MILLISECOND;
+    load.run(30_000, DEADLINE, Duration::from_secs(1));
+    let tally = load.run(30_000, DEADLINE, Duration::from_secs(1));
+    assert!(tally.success_count >= 9_000, "{tally:?}");
 }
 
 #[test]
