@@ -69,3 +69,6 @@ Tried and removed: raising the estimate, up to twofold, while over 1% of the adm
 
 On a machine with a load of 60, one run with deadlines fell to 878 updates/s, against 33,501 without. It did not recur, so its cause is inferred: only successes fed the estimate. Once the caller's own task queue is longer than the deadline, no update succeeds, the estimate expires, and every call is admitted and prolongs that queue.
 `an_overload_recovers_from_a_backlog_in_which_every_call_misses_its_deadline` shows that state in virtual time. A missed deadline now counts as a sample, unless one of the call's arrays is silent, unavailable or paused.
+
+With both changes, the run of the first table (13 hosts on 8 CPUs, 150,000 `update` calls/s, 50 ms) kept 81, 86 and 93% of the goodput without deadlines, with 0.08, 0.3 and 0.3% `OutcomeUnknown`. One run of the earlier library between those had 82% and 2.2%. The machine's other CPUs were saturated. With the run's own CPUs saturated too, it kept 43%.
+So the targets of 90% and 0.1% are not reliably met there, and the successes' p99 stays near the deadline.
