@@ -134,3 +134,25 @@ tests:
         exp_samples:
           - {labels: '{alertname="RamvaultSignerDisconnected", volume="v"}', value: 1}
           - {labels: '{alertname="RamvaultVolumeMissing", volume="w"}', value: 1}
+  - name: of four signers, one has a slow backup disk, one a full one, and one has lost its chain
+    interval: 1m
+    input_series:
+      - {series: 'ramvault_backup_age_seconds{instance="healthy"}', values: '6 90 6x18'}
+      - {series: 'ramvault_backup_restorable{instance="healthy"}', values: '0 1x19'}
+      - {series: 'ramvault_backup_failures_total{instance="healthy"}', values: '0x20'}
+      - {series: 'ramvault_backup_full_age_seconds{instance="healthy"}', values: '2400+60x20'}
+      - {series: 'ramvault_backup_age_seconds{instance="slow"}', values: '5x4 65+60x15'}
+      - {series: 'ramvault_backup_failures_total{instance="full"}', values: '0x4 1+1x15'}
+      - {series: 'ramvault_backup_full_age_seconds{instance="full"}', values: '10700+60x20'}
+      - {series: 'ramvault_backup_restorable{instance="lost"}', values: '1x4 0x15'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="RamvaultBackupStale", instance="slow"}', value: 1}
+          - {labels: '{alertname="RamvaultBackupStale", instance="lost"}', value: 1}
+          - {labels: '{alertname="RamvaultBackupFailing", instance="full"}', value: 1}
+          - {labels: '{alertname="RamvaultFullBackupStale", instance="full"}', value: 1}

@@ -116,3 +116,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 commit latency of signer {{ $labels.instance }} is above 10 ms."
+      # A signer with backups exports these (BackupLoop::encode_metrics). The thresholds suit the default intervals.
+      - alert: RamvaultBackupStale
+        expr: ramvault_backup_age_seconds > 60 or ramvault_backup_restorable == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Signer {{ $labels.instance }} has no recent backup, so a power cut would lose writes."
+      - alert: RamvaultBackupFailing
+        expr: increase(ramvault_backup_failures_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A backup of signer {{ $labels.instance }} has failed. Its log has the cause."
+      - alert: RamvaultFullBackupStale
+        expr: ramvault_backup_full_age_seconds > 3 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Signer {{ $labels.instance }} has written no full backup for 3 hours, so retention frees nothing."

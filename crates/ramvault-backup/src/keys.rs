@@ -101,9 +101,9 @@ pub struct Identities {
 impl Identities {
     /// Reads files with one identity per line, as `age-keygen` writes them. A file may be a pipe.
     ///
-    /// It protects the process's memory as loading a credential does.
+    /// It disables core dumps. Call `ramvault::require_memory_protection` first, which also rules out swap.
     pub fn load(paths: &[impl AsRef<Path>]) -> Result<Self, BackupError> {
-        protect_memory()?;
+        disable_core_dumps()?;
         let (mut identities, mut public_keys) =
             (Vec::<Box<dyn age::Identity + Send + Sync>>::new(), Vec::new());
         for path in paths.iter().map(AsRef::as_ref) {
@@ -134,7 +134,7 @@ impl Identities {
     /// Durably writes a new post-quantum identity to `path`, and its recipient to `recipient_path`, with mode 0600.
     /// It never replaces a file.
     pub fn generate(path: &Path, recipient_path: &Path) -> Result<(), BackupError> {
-        protect_memory()?;
+        disable_core_dumps()?;
         if let Some(existing_path) = [path, recipient_path].into_iter().find(|path| path.exists()) {
             return Err(BackupError::from_io(existing_path)(io::ErrorKind::AlreadyExists.into()));
         }
@@ -159,8 +159,7 @@ impl Identities {
     }
 }
 
-/// A restore also requires the lock, with `ramvault::require_memory_protection`.
-fn protect_memory() -> Result<(), BackupError> {
+fn disable_core_dumps() -> Result<(), BackupError> {
     ramvault_memory::disable_core_dumps()
         .map_err(|error| BackupError::System(format!("cannot disable core dumps: {error}")))
 }

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 
 use ramvault::{
-    CopyOutcome, MAX_OFFERED_COPIES, OfferMode, Operation, ScanItem, ScanValue, Sector, Version, Volume,
+    CopyOutcome, Error, MAX_OFFERED_COPIES, OfferMode, Operation, ScanItem, ScanValue, Sector, Version,
+    Volume,
 };
 
 use crate::{BackupError, BackupReader, Content, Record, SectorCounts, SectorStream};
 
+const MAX_OFFER_ATTEMPTS: usize = 3;
 const MAX_OPEN_COPIES: usize = 16_384;
 /// Small enough that the window stays full while the slowest home of one offer answers.
 const OFFER_LENGTH: usize = MAX_OFFERED_COPIES / 4;
@@ -25,15 +27,42 @@ pub struct InPlaceReport {
     pub unavailable_count: u64,
 }
 
-impl InPlaceReport {
-    fn add_outcomes(&mut self, offer: Operation<Vec<CopyOutcome>>) -> Result<(), BackupError> {
-        for outcome in offer.wait()? {
-            *match outcome {
-                CopyOutcome::Restored => &mut self.restored_count,
-                CopyOutcome::Current | CopyOutcome::Outdated => &mut self.intact_count,
-                CopyOutcome::Unproven => &mut self.unproven_count,
-                CopyOutcome::Unavailable => &mut self.unavailable_count,
-            } += 1;
+struct Offer {
+    copies: Vec<(u64, Sector)>,
+    operation: Operation<Vec<CopyOutcome>>,
+}
+
+impl Offer {
+    fn submit(volume: &Volume, copies: Vec<(u64, Sector)>) -> Self {
+        Self { operation: volume.offer_copies(copies.clone(), OfferMode::Restore), copies }
+    }
+
+    /// An offer that waits for a home fails with it. The next attempt passes over that home, and restores the others.
+    fn finish(mut self, volume: &Volume, report: &mut InPlaceReport) -> Result<(), BackupError> {
+        for remaining_attempts in (0..MAX_OFFER_ATTEMPTS).rev() {
+            let outcomes = match self.operation.wait() {
+                Err(error)
+                    if remaining_attempts > 0
+                        && (error.is_retryable() || matches!(error, Error::Lost { .. })) =>
+                {
+                    vec![CopyOutcome::Unavailable; self.copies.len()]
+                }
+                result => result?,
+            };
+            let mut remaining_copies = Vec::new();
+            for (copy, outcome) in self.copies.into_iter().zip(outcomes) {
+                match outcome {
+                    CopyOutcome::Restored => report.restored_count += 1,
+                    CopyOutcome::Current | CopyOutcome::Outdated => report.intact_count += 1,
+                    CopyOutcome::Unproven => report.unproven_count += 1,
+                    CopyOutcome::Unavailable if remaining_attempts == 0 => report.unavailable_count += 1,
+                    CopyOutcome::Unavailable => remaining_copies.push(copy),
+                }
+            }
+            if remaining_copies.is_empty() {
+                break;
+            }
+            self = Self::submit(volume, remaining_copies);
         }
         Ok(())
     }
@@ -67,14 +96,14 @@ impl BackupReader {
         })? {
             while !copies.is_empty() {
                 if offers.len() == MAX_OPEN_COPIES / OFFER_LENGTH {
-                    report.add_outcomes(offers.pop_front().expect("the window is full"))?;
+                    Offer::finish(offers.pop_front().expect("the window is full"), volume, &mut report)?;
                 }
                 let offer = copies.split_off(copies.len().saturating_sub(OFFER_LENGTH));
-                offers.push_back(volume.offer_copies(offer, OfferMode::Restore));
+                offers.push_back(Offer::submit(volume, offer));
             }
             report_progress(stream.get_part_count());
         }
-        offers.into_iter().try_for_each(|offer| report.add_outcomes(offer)).map(|()| report)
+        offers.into_iter().try_for_each(|offer| offer.finish(volume, &mut report)).map(|()| report)
     }
 }
 

@@ -35,6 +35,7 @@ mod standard_streams;
 mod status_view;
 mod stop_signal;
 mod volume_arguments;
+mod volume_key;
 
 use std::process::ExitCode;
 

@@ -53,6 +53,11 @@ pub struct VolumeArguments {
     #[arg(long, value_name = "OLD")]
     import_from: Option<PathBuf>,
 
+    /// Create the target of a restore after the total loss of the volume in OLD, which may also be its credential or the
+    /// output of `volume-key`. It serves once `restore` has finished
+    #[arg(long, value_name = "OLD", conflicts_with = "import_from")]
+    restore_from: Option<PathBuf>,
+
     /// Members of a home array that may be down at once, besides the 10 that it needs [default: 3, or 4 or 5 in
     /// four or three failure domains]
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(MIN_PARITY..=MAX_PARITY))]
@@ -169,6 +174,10 @@ impl VolumeArguments {
     }
 
     fn load_import_source(&self) -> anyhow::Result<Option<VolumeId>> {
+        if let Some(path) = &self.restore_from {
+            let key = crate::volume_key::load_volume_key(path).context("invalid --restore-from")?;
+            return Ok(Some(key.volume_id.derive_restore_id()));
+        }
         let Some(path) = &self.import_from else { return Ok(None) };
         let volume =
             Cluster::open(path).and_then(|cluster| cluster.get_volume()).context("invalid --import-from")?;

@@ -12,7 +12,7 @@ use ramvault_protocol::ArrayId;
 
 pub(crate) use self::volume_file::{VolumeFile, VolumeSelection};
 use crate::Layout;
-use crate::files::remove_path;
+use crate::files::{remove_path, write_atomically};
 
 #[derive(Clone, Debug)]
 pub struct ClusterDirectory(PathBuf);
@@ -60,6 +60,22 @@ impl ClusterDirectory {
         self.0.join("credential")
     }
 
+    /// Returns the files with the public keys of erased volumes, which still verify their backups.
+    pub fn list_volume_key_paths(&self) -> Vec<PathBuf> {
+        let entries = self.0.join("keys").read_dir().into_iter().flatten().flatten();
+        let is_volume_key = |name: &str| name.starts_with("volume-") && name.ends_with(".pub");
+        entries
+            .filter(|entry| entry.file_name().to_str().is_some_and(is_volume_key))
+            .map(|entry| entry.path())
+            .collect()
+    }
+
+    fn save_volume_key(&self) -> Result<()> {
+        let key = Credential::load(self.get_credential_path())?.get_manifest_key().get_verifying_key();
+        let path = self.0.join(format!("keys/volume-{}.pub", key.volume_id));
+        write_atomically(&path, format!("{key}\n").as_bytes(), 0o644)
+    }
+
     pub fn get_addresses_path(&self) -> PathBuf {
         self.0.join("addresses.json")
     }
@@ -104,8 +120,12 @@ impl ClusterDirectory {
     pub(crate) fn remove_volume_files(&self, erased_id: Option<ArrayId>) -> Result<()> {
         let credential_path = self.get_credential_path();
         if erased_id.is_some() && self.find_credential_id() == erased_id {
-            remove_path(&credential_path)?;
-        } else if credential_path.exists() {
+            // On a full disk the credential stays under another name, because the backups need one of them.
+            if self.save_volume_key().is_ok() {
+                remove_path(&credential_path)?;
+            }
+        }
+        if credential_path.exists() {
             let mut paths = (1u64..).map(|number| credential_path.with_extension(format!("old.{number}")));
             let old_path = paths.find(|path| !path.exists()).expect("a directory has finitely many files");
             std::fs::rename(&credential_path, &old_path).with_context(|| {

@@ -58,6 +58,9 @@ pub struct Arguments {
     /// The faults to inject [default: all]
     #[arg(long, value_delimiter = ',', ignore_case = true, conflicts_with = "existing")]
     faults: Vec<FaultKind>,
+    /// Run the backup loop in every signer, and restore a home from altered backups after every third round
+    #[arg(long, conflicts_with_all = ["existing", "operations"])]
+    backups: bool,
     /// Run operator commands on 16 simulated hosts under faults, in private namespaces [default: all steps]
     #[arg(long, value_name = "STEP,...", num_args = 0..=1, value_delimiter = ',', ignore_case = true)]
     #[arg(conflicts_with_all = ["existing", "faults"])]
@@ -189,6 +192,7 @@ fn run_with_progress(target: Target, arguments: &Arguments, sector_count: u64) -
         sector_count,
         fill: arguments.fill || arguments.existing || arguments.operations.is_some(),
         history_path: arguments.history.clone(),
+        has_backups: arguments.backups,
     };
     // Exiting at once would leave paused enclaves behind, so a signal first ends the current faults.
     let is_cancelled = Arc::new(AtomicBool::new(false));

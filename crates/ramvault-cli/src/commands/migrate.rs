@@ -3,7 +3,6 @@
 mod sector_list;
 
 use std::collections::BTreeSet;
-use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -20,10 +19,10 @@ pub(super) use self::sector_list::load_sector_list;
 use self::sector_list::{load_discard_list, save_sector_list};
 use crate::arguments::{AttachArguments, ClusterArguments};
 use crate::output::write_output;
-use crate::progress::create_step_reporter;
+use crate::progress::create_logging_reporter;
 
 /// A large volume has thousands of sessions to open, and no caller waits for this attach.
-const ATTACH_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const ATTACH_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The last request of a command that was just killed can outdate a probe.
 const MAX_ATTEMPTS: usize = 3;
@@ -120,16 +119,9 @@ fn is_migration_complete(source: &Cluster, target: &Cluster) -> bool {
         && list_states(target).iter().all(|state| *state == Some(LifecycleState::Active))
 }
 
-/// Without a terminal, it prints one line per step.
-fn create_progress_reporter() -> impl Fn(MigrationStep, u64, u64) {
-    let (update_bar, last_step) = (create_step_reporter(), std::cell::Cell::new(None));
-    move |step, completed_count, total_count| {
-        if last_step.replace(Some(step)) != Some(step) && !std::io::stderr().is_terminal() {
-            // A closed pipe must not stop the migration.
-            writeln!(std::io::stderr(), "{step}").ok();
-        }
-        update_bar(&step.to_string(), completed_count, total_count);
-    }
+pub(super) fn create_progress_reporter() -> impl Fn(MigrationStep, u64, u64) {
+    let report_progress = create_logging_reporter();
+    move |step, completed_count, total_count| report_progress(&step.to_string(), completed_count, total_count)
 }
 
 fn explain_error(

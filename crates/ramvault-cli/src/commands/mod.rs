@@ -2,6 +2,7 @@
 
 mod accept;
 mod assign_standbys;
+mod backup_key;
 mod bench;
 mod chaos;
 mod chaos_signer;
@@ -12,6 +13,7 @@ mod create;
 mod declare_dead;
 mod demo;
 mod down;
+mod export;
 mod host;
 mod keygen;
 mod list_lost;
@@ -22,6 +24,7 @@ mod nbd;
 mod rebalance;
 mod recover;
 mod restart_host;
+mod restore;
 mod rotate_key;
 mod sector;
 mod serve;
@@ -54,6 +57,14 @@ pub enum Command {
     ListUnverified(list_unverified::Arguments),
     /// Let unverified sectors serve as they are, although they may be outdated
     Accept(accept::Arguments),
+    /// Write an encrypted backup of a volume whose signer is stopped
+    Export(export::Arguments),
+    /// Test a backup, or restore lost sectors or a lost volume from it
+    Restore(restore::Arguments),
+    /// Generate a key pair for backups
+    BackupKey(backup_key::Arguments),
+    /// Print the public key that verifies the volume's backups
+    VolumeKey(crate::arguments::ClusterArguments),
     /// Measure a verified load; fills the volume, and refuses one with other data
     Bench(bench::Arguments),
     /// Serve the volume as a Network Block Device on a Unix socket
@@ -117,6 +128,10 @@ impl Command {
             Self::ListLost(arguments) => list_lost::run(arguments),
             Self::ListUnverified(arguments) => list_unverified::run(arguments),
             Self::Accept(arguments) => accept::run(arguments),
+            Self::Export(arguments) => export::run(arguments),
+            Self::Restore(arguments) => restore::run(arguments),
+            Self::BackupKey(arguments) => backup_key::run(arguments),
+            Self::VolumeKey(arguments) => backup_key::print_volume_key(arguments),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Nbd(arguments) => nbd::run(arguments),
             Self::Serve(arguments) => serve::run(arguments),

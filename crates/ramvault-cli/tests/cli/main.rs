@@ -1,5 +1,6 @@
 //! Tests of real processes. They share one binary, which is compiled and linked once.
 
+mod backup;
 mod bench;
 mod commands;
 mod concurrent_operators;

@@ -53,7 +53,7 @@ fn metrics_pass_promtool_and_cover_every_name_in_the_alert_rules() {
     assert_eq!(sum_samples(&metrics, "ramvault_member_voter"), status.iter_members().count() as f64);
     assert_eq!(sum_samples(&metrics, "ramvault_member_restarts_total"), 1.0);
 
-    let all_metrics = metrics + &signer_metrics;
+    let all_metrics = metrics + &signer_metrics + &ramvault_backup::BackupStatus::default().encode_metrics();
     let rules = std::fs::read_to_string(get_deploy_path("alerts.yml")).unwrap();
     let words = rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     for name in words.filter(|word| word.starts_with("ramvault_")) {

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 
+use super::backups::CommittedWrites;
 use super::pipe::{Request, Response};
 use super::statistics::Statistics;
 use crate::history::{Checker, Event, HistoryFile, Operation, Outcome, ViolationKind};
@@ -38,6 +39,8 @@ pub(super) struct Ledger {
     pub refused_operations: HashMap<u64, Operation>,
     pub last_error: String,
     pub history_file: Option<HistoryFile>,
+    /// Only in a run with backups.
+    pub committed_writes: Option<CommittedWrites>,
     last_id: u64,
 }
 
@@ -51,6 +54,7 @@ impl Ledger {
             refused_operations: HashMap::default(),
             last_error: "none".to_owned(),
             history_file,
+            committed_writes: None,
             last_id: 0,
         }
     }
@@ -124,6 +128,7 @@ impl Ledger {
 
     fn close_call(&mut self, id: u64, call: &OpenCall, outcome: Outcome) {
         self.count_outcome(call, Some(&outcome));
+        self.committed_writes.iter_mut().for_each(|writes| writes.record_outcome(&outcome));
         self.record_event(&Event::Returned { id, outcome });
     }
 

@@ -1,5 +1,6 @@
 //! Seeded faults on real processes under load, with every answer recorded and checked (docs/chaos.md).
 
+mod backups;
 mod faults;
 mod ledger;
 mod pipe;

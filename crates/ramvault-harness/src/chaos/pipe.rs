@@ -8,6 +8,7 @@ use ramvault::WriteRouting;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::backups::BackupStore;
 use crate::history::{Operation, Outcome};
 
 #[derive(Serialize, Deserialize)]
@@ -18,6 +19,7 @@ pub(super) enum Request {
         read_cache_sectors: usize,
         write_routing: WriteRouting,
         keep_volume_in_memory: bool,
+        backup_store: Option<BackupStore>,
     },
     Execute {
         id: u64,

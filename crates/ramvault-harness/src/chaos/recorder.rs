@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail};
 use parking_lot::{Mutex, MutexGuard};
 use ramvault::WriteRouting;
 
+use super::backups::BackupStore;
 use super::ledger::Ledger;
 use super::pipe::{Request, read_message, write_messages};
 use super::statistics::LoadSummary;
@@ -37,6 +38,7 @@ pub struct Recorder {
     sector_count: u64,
     run_id: u64,
     write_routing: WriteRouting,
+    pub(super) backup_store: Option<BackupStore>,
 }
 
 /// Dropping it sends SIGKILL, and returns once the signer's open calls are recorded as unknown.
@@ -94,11 +96,29 @@ impl Recorder {
             sector_count,
             run_id: rand::random(),
             write_routing: WriteRouting::default(),
+            backup_store: None,
         }
     }
 
     pub fn with_write_routing(self, write_routing: WriteRouting) -> Self {
         Self { write_routing, ..self }
+    }
+
+    /// Makes every later signer run the backup loop.
+    pub(super) fn enable_backups(&mut self, store: BackupStore) {
+        self.ledger.lock().committed_writes = Some(Default::default());
+        self.backup_store = Some(store);
+    }
+
+    pub(super) fn get_run_id(&self) -> u64 {
+        self.run_id
+    }
+
+    /// Returns `ramvault SUBCOMMAND --dir DIRECTORY`.
+    pub(super) fn create_command(&self, subcommand: &str) -> Command {
+        let mut command = Command::new(&self.executable);
+        command.arg(subcommand).arg("--dir").arg(&*self.directory.lock());
+        command
     }
 
     pub fn sector_count(&self) -> u64 {
@@ -120,8 +140,15 @@ impl Recorder {
     }
 
     pub(super) fn start_signer_with_memory(&self, keep_volume_in_memory: bool) -> Result<SignerProcess> {
-        let mut command = Command::new(&self.executable);
-        command.arg(SIGNER_SUBCOMMAND).arg("--dir").arg(&*self.directory.lock());
+        self.start_signer_with(keep_volume_in_memory, self.write_routing)
+    }
+
+    pub(super) fn start_signer_with(
+        &self,
+        keep_volume_in_memory: bool,
+        write_routing: WriteRouting,
+    ) -> Result<SignerProcess> {
+        let mut command = self.create_command(SIGNER_SUBCOMMAND);
         // A process group of its own keeps a terminal's SIGINT from looking like a crash.
         std::os::unix::process::CommandExt::process_group(&mut command, 0);
         let spawn_result = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
@@ -135,8 +162,9 @@ impl Recorder {
         requests.send(Request::Attach {
             run_id: self.run_id,
             read_cache_sectors,
-            write_routing: self.write_routing,
+            write_routing,
             keep_volume_in_memory,
+            backup_store: self.backup_store.clone(),
         })?;
         thread::spawn(move || write_messages(receiver, input));
 

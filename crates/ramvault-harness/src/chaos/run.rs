@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use ramvault_host::{ArrayStatus, Cluster};
 
 use super::PausedProcess;
+use super::backups::BackupStore;
 use super::faults::FaultScript;
 use super::recorder::{LoadPlan, Recorder, SignerProcess};
 use super::report::{ChaosReport, FaultRecord, RedundancySample};
@@ -21,6 +22,8 @@ use crate::operations::{OperationsTestbed, SignerControl};
 
 /// Fault-free time before each round, so that the report shows the baseline.
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// The first restore follows the second round, and so a fork and a crash of the signer.
+const ROUNDS_PER_RESTORE: usize = 3;
 
 #[derive(Clone, Debug)]
 pub struct ChaosOptions {
@@ -33,6 +36,8 @@ pub struct ChaosOptions {
     pub fill: bool,
     /// Receives every event as a line of JSON.
     pub history_path: Option<PathBuf>,
+    /// Every signer runs the backup loop. On a testbed, a restore follows some rounds.
+    pub has_backups: bool,
 }
 
 /// What a run is applied to.
@@ -75,7 +80,13 @@ pub fn run_chaos(target: Target, options: &ChaosOptions, progress: ProgressCallb
     );
     let sector_count = options.sector_count - options.sector_count % BLOCK_SECTORS;
     let history_file = options.history_path.as_deref().map(HistoryFile::create).transpose()?;
-    let recorder = Recorder::new(&options.executable, cluster.directory().path(), sector_count, history_file);
+    // It outlives the signers.
+    let backup_directory = options.has_backups.then(tempfile::tempdir).transpose()?;
+    let mut recorder =
+        Recorder::new(&options.executable, cluster.directory().path(), sector_count, history_file);
+    if let Some(directory) = &backup_directory {
+        recorder.enable_backups(BackupStore::create(directory.path())?);
+    }
     let signer = recorder.start_signer()?;
     signer.wait_until_attached()?;
     if options.fill {
@@ -161,7 +172,7 @@ impl Run<'_> {
 
     fn run_rounds(&self, testbed: &Testbed, kinds: &[FaultKind], plan: LoadPlan) -> Vec<FaultRecord> {
         let mut schedule = Schedule::new(plan.seed, kinds, &self.cluster.get_layout().list_groups());
-        let mut records = Vec::new();
+        let (mut records, mut round_count) = (Vec::new(), 0);
         loop {
             thread::sleep(ROUND_INTERVAL);
             if self.is_ending.load(Ordering::Relaxed) {
@@ -170,12 +181,20 @@ impl Run<'_> {
             let round = schedule.draw_round();
             thread::scope(|scope| {
                 let threads: Vec<_> =
-                    round.iter().map(|fault| scope.spawn(|| self.run_fault(testbed, fault))).collect();
+                    round.iter().map(|fault| scope.spawn(|| self.run_fault(testbed, fault, None))).collect();
                 records.extend(
                     threads.into_iter().map(|thread| thread.join().expect("a fault script panicked")),
                 );
             });
             if !round.is_empty() {
+                self.finish_round(testbed.take_unexpected_exits());
+            }
+            round_count += 1;
+            if let Some(store) = &self.recorder.backup_store
+                && round_count % ROUNDS_PER_RESTORE == 2
+                && self.recorder.lock_ledger().checker.get_violation_count() == 0
+            {
+                records.push(self.run_fault(testbed, &schedule.draw_home_loss(), Some(store)));
                 self.finish_round(testbed.take_unexpected_exits());
             }
             // A failed script may have left slots down, so another round could exceed the budget.
@@ -215,22 +234,21 @@ impl Run<'_> {
         }
     }
 
-    fn run_fault(&self, testbed: &Testbed, fault: &Fault) -> FaultRecord {
+    /// With `backup_store`, the fault's home loses its signer too, and is restored from that.
+    fn run_fault(&self, testbed: &Testbed, fault: &Fault, backup_store: Option<&BackupStore>) -> FaultRecord {
         thread::sleep(fault.delay);
         let start_s = self.start_time.elapsed().as_secs_f64();
         let mut script = FaultScript::new(testbed, &self.recorder, &self.signer, fault);
-        if let Err(error) = script.inject_fault(fault) {
-            let (name, description) = (fault.kind.get_name(), &script.description);
+        let (name, result) = match backup_store.zip(fault.array) {
+            Some((store, array)) => ("restore".to_owned(), script.restore_home(array, store)),
+            None => (fault.kind.get_name(), script.inject_fault(fault)),
+        };
+        if let Err(error) = result {
+            let description = &script.description;
             self.report_no_progress(format!("after {name} at {start_s:.1} s ({description}): {error:#}"));
         }
         let end_s = self.start_time.elapsed().as_secs_f64();
-        FaultRecord {
-            kind: fault.kind.get_name(),
-            array: fault.array,
-            start_s,
-            end_s,
-            description: script.description,
-        }
+        FaultRecord { kind: name, array: fault.array, start_s, end_s, description: script.description }
     }
 
     fn sample_redundancy(&self) -> Vec<RedundancySample> {

@@ -98,14 +98,12 @@ impl Schedule {
         if self.round_index.is_multiple_of(6)
             && let Some(kind) = majority_kinds.cycle().nth(self.round_index / 6 - 1)
         {
-            let index = if kind == FaultKind::HomeLoss {
-                self.random.random_range(0..cache_index)
-            } else {
-                cache_index
-            };
+            if kind == FaultKind::HomeLoss {
+                return vec![self.draw_home_loss()];
+            }
             return vec![Fault {
                 kind,
-                array: Some(self.arrays[index]),
+                array: Some(self.arrays[cache_index]),
                 delay: Duration::ZERO,
                 seed: self.random.random(),
             }];
@@ -139,6 +137,11 @@ impl Schedule {
             Fault { kind, array, delay, seed: self.random.random() }
         };
         targets.into_iter().map(create_fault).collect()
+    }
+
+    pub fn draw_home_loss(&mut self) -> Fault {
+        let array = Some(self.arrays[self.random.random_range(0..self.arrays.len() - 1)]);
+        Fault { kind: FaultKind::HomeLoss, array, delay: Duration::ZERO, seed: self.random.random() }
     }
 
     fn draw_array_kind(&mut self) -> Option<FaultKind> {

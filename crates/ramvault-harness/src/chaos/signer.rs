@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ramvault::{Addresses, BatchWrite, Credential, Error, Options, Sector, SectorState, Volume};
+use ramvault_backup::BackupLoop;
 
 use super::pipe::{Request, Response, read_message, write_messages};
 use crate::history::{
@@ -22,11 +23,18 @@ pub fn run_signer(credential: Credential, addresses: Addresses) -> Result<()> {
     let (responses, receiver) = mpsc::channel();
     thread::spawn(move || write_messages(receiver, io::stdout()));
     let mut input = BufReader::with_capacity(1 << 16, io::stdin());
-    let Some(Request::Attach { run_id, read_cache_sectors, write_routing, keep_volume_in_memory }) =
-        read_message(&mut input)
+    let Some(Request::Attach {
+        run_id,
+        read_cache_sectors,
+        write_routing,
+        keep_volume_in_memory,
+        backup_store,
+    }) = read_message(&mut input)
     else {
         anyhow::bail!("standard input does not start with an attach request from `ramvault chaos`");
     };
+
+    let backup_options = backup_store.map(|store| store.load_options()).transpose()?;
 
     // Attaching runs beside the loop below, so that the signer always exits with its parent.
     let volume = Arc::new(OnceLock::new());
@@ -42,6 +50,10 @@ pub fn run_signer(credential: Credential, addresses: Addresses) -> Result<()> {
         loop {
             match Volume::attach_with_options(&credential, &addresses, options.clone()).await {
                 Ok(volume) => {
+                    // The loop runs until the process is killed.
+                    let start_loop =
+                        |options| BackupLoop::start(&volume, options).expect("a thread for the backups");
+                    std::mem::forget(backup_options.map(start_loop));
                     let epoch = attached_volume.get_or_init(|| volume).epoch();
                     return attach_responses.send(Response::Attached { epoch });
                 }

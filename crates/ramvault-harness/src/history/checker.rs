@@ -27,6 +27,8 @@ pub enum ViolationKind {
     ReportedLost,
     /// The same for a sector that a signer reported as damaged beyond repair.
     ReportedCorrupt,
+    /// A backup that a restore accepts is not the volume's state at the backup's version.
+    WrongBackup,
     /// After the faults ended, an operation was still refused or an array stayed degraded.
     NoProgress,
     /// A process exited without being killed.

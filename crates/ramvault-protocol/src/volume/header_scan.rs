@@ -1,6 +1,6 @@
 //! Reads every header of an array in the background, and rewrites the sectors that lack their body or their header.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::read_token::{ReadResult, ReadToken};
@@ -36,6 +36,8 @@ pub(super) struct HeaderScans {
     by_array: BTreeMap<usize, Scan>,
     /// The array of the last backfill batch, and its start.
     last_backfill: Option<(usize, Timestamp)>,
+    /// The homes of which this signer has been offered a copy.
+    offered_homes: BTreeSet<usize>,
 }
 
 impl<C> VolumeState<C> {
@@ -65,6 +67,14 @@ impl<C> VolumeState<C> {
     pub(super) fn start_scan(&mut self, array: usize, purpose: ScanPurpose) {
         let scan = self.scans.by_array.entry(array).or_default();
         (scan.purpose, scan.next_index, scan.retry_index) = (scan.purpose.max(purpose), 0, None);
+    }
+
+    /// A restore follows a majority seal that no signer saw. No offer replaces the home's damaged copy of a sector that has
+    /// a line, and the members count as damaged until that line is evicted.
+    pub(super) fn scan_offered_home(&mut self, home: usize) {
+        if self.scans.offered_homes.insert(home) {
+            self.start_scan(home, ScanPurpose::Restore);
+        }
     }
 
     fn get_scan(&mut self, array: usize) -> &mut Scan {

@@ -76,6 +76,9 @@ impl<C> VolumeState<C> {
                 Target { entry, is_discard: body.is_none(), body, expected_version: Some(copy.version) };
             self.scheduler[id].targets.push(target);
             let home = location.home;
+            if mode == OfferMode::Restore {
+                self.scan_offered_home(home);
+            }
             if !self.is_home_ready(home)
                 && self.check_availability(home).is_ok()
                 && self.arrays[home].attach_waiters.last() != Some(&id)

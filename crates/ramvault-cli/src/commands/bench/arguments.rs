@@ -11,6 +11,7 @@ use ramvault::{Options, WriteRouting};
 use ramvault_harness::load::{Distribution, LoadOptions, OperationKind, Trace, Workload};
 use ramvault_host::Layout;
 
+use super::backup::BackupArguments;
 use super::fault::FaultArguments;
 use super::migration::MigrationArguments;
 use crate::arguments::AttachArguments;
@@ -108,6 +109,9 @@ pub struct Arguments {
 
     #[command(flatten, next_help_heading = "Online migration")]
     pub(super) migration: MigrationArguments,
+
+    #[command(flatten, next_help_heading = "Backups")]
+    pub(super) backup: BackupArguments,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

@@ -1,6 +1,7 @@
 //! `ramvault bench`: a verified load on the cluster's volume.
 
 mod arguments;
+mod backup;
 mod fault;
 mod interruption;
 mod migration;
@@ -21,6 +22,7 @@ use ramvault_harness::load::{
 use ramvault_host::Cluster;
 
 pub use self::arguments::Arguments;
+use self::backup::BackupPlan;
 use self::fault::Fault;
 use self::migration::Migration;
 use self::report::BenchReport;
@@ -35,6 +37,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let workload = arguments.create_workload(credential.capacity())?;
     let fault = arguments.fault.create_fault(&cluster, &workload)?;
     let migration = arguments.migration.create_migration(arguments.attach.force)?;
+    let backup = arguments.backup.create_plan()?;
     arguments.attach.check_signer(&cluster)?;
     let history_file = arguments.history.as_deref().map(HistoryFile::open).transpose()?.map(Arc::new);
 
@@ -55,7 +58,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let target = preparation::prepare_volume(target, attach_volume, &credential, &arguments, &workload)?;
     let has_migration = migration.is_some();
     let (mut report, fault_result) =
-        measure_load(&arguments, &cluster, &target, &workload, fault, migration)?;
+        measure_load(&arguments, &cluster, &target, &workload, fault, migration, backup)?;
     report.attach_to_first_commit_ms = attach_to_first_commit.map(|time| 1e3 * time.as_secs_f64());
     // The signer would answer from its memory. A migration's target has loaded what it has from its members.
     let successor = match arguments.verify && !has_migration && target.permanent_error().is_none() {
@@ -105,6 +108,7 @@ fn measure_load(
     workload: &Workload,
     fault: Option<Fault>,
     migration: Option<Migration>,
+    backup: Option<BackupPlan>,
 ) -> anyhow::Result<(BenchReport, anyhow::Result<()>)> {
     let is_interrupted = Arc::new(AtomicBool::new(false));
     // A second signal exits at once, unless that could leave enclaves paused.
@@ -127,6 +131,8 @@ fn measure_load(
         let migration_thread = migration.map(|migration| {
             scope.spawn(move || migration.migrate_volume(target.volume(), cluster, start, is_finished))
         });
+        let backup_thread =
+            backup.map(|plan| scope.spawn(move || plan.run_beside_load(target.volume(), start, is_finished)));
         scope.spawn(move || show_progress(workload.get_duration(), start, is_finished));
         let mut load = run_load(target, workload, &options, &is_interrupted);
         load.mismatch_count += warm_up.map_or(0, |warm_up| warm_up.mismatch_count);
@@ -142,12 +148,14 @@ fn measure_load(
         // From here on, one signal exits.
         let was_interrupted = is_interrupted.load(Ordering::Relaxed);
         may_exit.store(true, Ordering::Relaxed);
-        if was_interrupted && migration_thread.is_some() {
+        if was_interrupted && (migration_thread.is_some() || backup_thread.is_some()) {
             block_on(target.volume().close())?;
         }
         ensure!(!was_interrupted, "interrupted after {elapsed_s:.1} s");
         let migration =
             migration_thread.map(|thread| thread.join().expect("the migration thread panicked")).transpose();
+        let backup =
+            backup_thread.map(|thread| thread.join().expect("the backup thread panicked")).transpose();
         let report = BenchReport {
             load,
             cpu_cores: signer_cpu_cores + enclave_cpu_cores,
@@ -156,12 +164,13 @@ fn measure_load(
             attach_to_first_commit_ms: None,
             recovery_s: recovery_time.as_ref().ok().copied().flatten().map(|time| time.as_secs_f64()),
             migration: migration.as_ref().ok().copied().flatten(),
+            backup: backup.as_ref().ok().copied().flatten(),
             verified_sector_count: 0,
             balance_sum: None,
             history: None,
             tuning: arguments.list_tuning(&cluster.get_layout()),
         };
-        Ok((report, recovery_time.and(migration).map(drop)))
+        Ok((report, recovery_time.and(migration).and(backup).map(drop)))
     })
 }
 

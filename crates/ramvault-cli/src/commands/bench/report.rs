@@ -6,6 +6,7 @@ use indicatif::HumanCount;
 use ramvault_harness::history::HistoryReport;
 use ramvault_harness::load::LoadReport;
 
+use super::backup::BackupSummary;
 use super::migration::MigrationSummary;
 
 #[derive(serde::Serialize)]
@@ -22,6 +23,8 @@ pub struct BenchReport {
     pub recovery_s: Option<f64>,
     /// The result of `--migrate-to`.
     pub migration: Option<MigrationSummary>,
+    /// The result of `--backup-recipient` or `--scan`.
+    pub backup: Option<BackupSummary>,
     pub verified_sector_count: u64,
     /// The sum of all balances after `--op transfer`, which must be 0.
     pub balance_sum: Option<i64>,
@@ -80,6 +83,20 @@ impl fmt::Display for BenchReport {
                 formatter,
                 "migration      {count} sectors in {seconds:.1} s, cutover {cutover_ms:.0} ms"
             )?;
+        }
+        if let Some(BackupSummary { start_s, full_end_s, backup_count, written_bytes, max_age_s }) =
+            self.backup
+        {
+            if let Some(end_s) = full_end_s {
+                writeln!(formatter, "full scan      {:.1} s", end_s - start_s)?;
+            }
+            if backup_count > 0 {
+                let size = indicatif::HumanBytes(written_bytes);
+                writeln!(
+                    formatter,
+                    "backups        {backup_count} with {size}, at most {max_age_s:.1} s old"
+                )?;
+            }
         }
         if let Some(sum) = self.balance_sum {
             writeln!(formatter, "balance sum    {sum}")?;

@@ -50,7 +50,7 @@ impl SignerProcess {
         Self::spawn(Command::new(EXECUTABLE).arg("standby").args(list_volume_files(cluster)))
     }
 
-    fn spawn(command: &mut Command) -> Self {
+    pub fn spawn(command: &mut Command) -> Self {
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let answers = BufReader::new(child.stdout.take().unwrap());
         Self { child, answers, open_requests: VecDeque::new() }

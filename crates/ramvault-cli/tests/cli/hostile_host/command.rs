@@ -55,6 +55,19 @@ fn losses_that_leave_a_majority_cause_no_violation() {
 }
 
 #[test]
+fn backups_stay_exact_across_takeovers_and_altered_ones_restore_no_old_sector() {
+    let (_guard, directory) = (lock_cluster(), tempfile::tempdir().unwrap());
+    // The seeds kill and hide the home's members. Without other faults, a round takes only its interval.
+    for (seed, faults, loss) in [(1, "home-loss", "kill"), (2, "home-loss", "hide")] {
+        let arguments =
+            format!("--backups --seed {seed} --faults {faults} --seconds 3 --rate 300 --sectors 1024 --json");
+        let summary = parse_summary(&run_command(directory.path(), &arguments));
+        assert_eq!(summary["faults"][0]["kind"], "restore");
+        assert!(summary["faults"][0]["description"].as_str().unwrap().starts_with(loss), "{summary}");
+    }
+}
+
+#[test]
 fn the_cache_array_recovers_by_itself_in_slots_whose_members_were_once_hidden() {
     let (_guard, directory) = (lock_cluster(), tempfile::tempdir().unwrap());
     let arguments = "--faults cache-loss,hidden-members --seconds 30 --rate 300 --sectors 1024 --json";

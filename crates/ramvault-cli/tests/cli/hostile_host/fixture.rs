@@ -216,6 +216,7 @@ impl Fixture {
             sector_count: self.cluster().get_layout().capacity,
             fill: true,
             history_path: None,
+            has_backups: false,
         };
         let (is_running, is_finished) = (AtomicBool::new(false), AtomicBool::new(false));
         let progress = |phase: &str, _, _| {

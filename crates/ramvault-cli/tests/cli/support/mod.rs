@@ -116,6 +116,12 @@ impl TestCluster {
         Self { cluster: Cluster::open(directory.path()).unwrap(), directory }
     }
 
+    /// Reads the layout again, after `create` has made another volume in the directory.
+    pub fn reopen(mut self) -> Self {
+        self.cluster = Cluster::open(self.directory.path()).unwrap();
+        self
+    }
+
     pub fn directory(&self) -> &Path {
         self.directory.path()
     }

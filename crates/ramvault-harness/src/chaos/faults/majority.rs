@@ -17,14 +17,14 @@ pub(super) const MAX_SECTORS_IN_MEMORY: u64 = 262_144;
 
 impl FaultScript<'_> {
     /// Returns more than `loss_tolerance` slots, and fewer than half.
-    fn draw_lost_slots(&mut self, array: usize) -> Vec<u8> {
+    pub(super) fn draw_lost_slots(&mut self, array: usize) -> Vec<u8> {
         let geometry = self.testbed.get_genesis(array).geometry;
         let extra_count = self.random.random_range(1..=geometry.read_quorum() - geometry.majority_quorum());
         [&self.target_slots[..], &self.other_slots[..extra_count]].concat()
     }
 
     /// Does what `ramvault recover --array` does.
-    fn recover_array(&self, array: usize) -> Result<()> {
+    pub(super) fn recover_array(&self, array: usize) -> Result<()> {
         let plan = retry_until_ok(RECOVERY_TIMEOUT, || {
             let (plan, refusals) = self.testbed.cluster().plan_recovery(Some(array))?;
             ensure!(plan.arrays.contains_key(&array), "array {array} is not recoverable: {refusals:?}");
@@ -47,7 +47,7 @@ impl FaultScript<'_> {
     }
 
     /// The pause keeps the first slots from being refilled before the last ones die.
-    fn kill_together(&self, array: usize, slots: &[u8]) -> Result<()> {
+    pub(super) fn kill_together(&self, array: usize, slots: &[u8]) -> Result<()> {
         // SIGCONT must not follow, because the supervisor reaps the killed processes.
         std::mem::forget(self.testbed.pause_members(array, slots)?);
         self.testbed.kill_members(array, slots)

@@ -2,6 +2,7 @@
 
 mod majority;
 mod memory;
+mod restore;
 mod signer;
 
 use std::ops::Range;

@@ -1,0 +1,129 @@
+//! The example signer's backups.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use super::{BackupStore, get_directory};
+use crate::example_signer::process::{SignerProcess, create_signer_command};
+use crate::support::alerts::is_alert_firing;
+use crate::support::{TestCluster, assert_refusal, assert_success, run_with_input, wait_until};
+
+pub fn start_signer_with_backups(
+    cluster: &TestCluster,
+    store: &BackupStore,
+    words: &[&str],
+) -> SignerProcess {
+    let plain_command = create_signer_command(cluster);
+    let mut command = Command::new(plain_command.get_program());
+    SignerProcess::spawn(command.args(store.list_loop_arguments()).args(words).args(plain_command.get_args()))
+}
+
+impl SignerProcess {
+    /// Returns the answer's `ok`.
+    #[track_caller]
+    pub(super) fn call_until_final(&mut self, request: &Value) -> Value {
+        let mut answer = Value::Null;
+        wait_until("the answer is final", || {
+            answer = self.call_once(request);
+            answer.get("retry").is_none()
+        });
+        answer.get("ok").unwrap_or_else(|| panic!("{request} got {answer}")).clone()
+    }
+}
+
+pub fn create_payment(wallet: u64, idempotency_key: u64) -> Value {
+    json!({"pay": {"wallet": wallet, "idempotency_key": idempotency_key, "amount": 10, "to": {"address": "a"}}})
+}
+
+/// The next backup may have its snapshot already, so it waits for the one after it.
+pub fn wait_for_backup(store: &BackupStore) {
+    let expected_count = store.list_backups().len() + 2;
+    wait_until("two more backups are published", || store.list_backups().len() >= expected_count);
+}
+
+#[test]
+fn a_standby_continues_the_chain_of_a_killed_signer() {
+    let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
+    let mut signer = start_signer_with_backups(&cluster, &store, &[]);
+    signer.call_until_final(&json!({"create": {"wallet": 1, "balance": 100}}));
+    let mut standby = start_signer_with_backups(&cluster, &store, &["standby"]);
+    wait_for_backup(&store);
+    signer.call_until_final(&json!({"create": {"wallet": 2, "balance": 100}}));
+    drop(signer);
+    standby.call_until_final(&json!({"create": {"wallet": 3, "balance": 100}}));
+    wait_for_backup(&store);
+    drop(standby);
+
+    // The end of the input writes a last increment.
+    let request = json!({"create": {"wallet": 4, "balance": 100}}).to_string();
+    assert_success(run_with_input(
+        create_signer_command(&cluster).args(store.list_loop_arguments()),
+        request.as_bytes(),
+    ));
+    let report = store.restore(&["--dry-run", "--dir", get_directory(&cluster)]);
+    assert_eq!(report["written_count"], 4);
+    assert_eq!(report["backup"]["increment_count"], store.list_backups().len() - 1);
+}
+
+#[test]
+fn wrong_backup_options_and_a_scrape_fence_nobody() {
+    let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
+    let (volume, request) = (cluster.attach(), json!({"show": {"wallet": 1}}).to_string());
+    let run_signer = |arguments: &[&str], request: &str| {
+        run_with_input(
+            create_signer_command(&cluster).current_dir(store.0.path()).args(arguments),
+            request.as_bytes(),
+        )
+    };
+    assert_refusal(run_signer(&["--backup-recipient=identity"], &request), "is a secret identity");
+    assert_refusal(
+        run_signer(&["--backup-recipient=identity.pub", "--backup-dir=identity/x"], &request),
+        "cannot access",
+    );
+    assert_eq!(run_signer(&["--backup-dir=backups"], &request).status.code(), Some(2));
+    assert_eq!(assert_success(run_signer(&[], r#"{"metrics": {}}"#)), b"{\"ok\":\"\"}\n");
+    volume.write(1, b"not fenced").wait().unwrap();
+
+    // Nothing is exported by default.
+    assert_success(run_signer(&[], &request));
+    assert_eq!(std::fs::read_dir(store.0.path()).unwrap().count(), 2);
+}
+
+#[test]
+fn a_failing_backup_disk_raises_an_alert_and_payments_continue() {
+    let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
+    let mut signer = start_signer_with_backups(&cluster, &store, &[]);
+    signer.call_until_final(&json!({"create": {"wallet": 1, "balance": 100}}));
+    wait_for_backup(&store);
+    let scrape_metrics = |signer: &mut SignerProcess| {
+        signer.call_until_final(&json!({"metrics": {}})).as_str().unwrap().to_owned()
+    };
+    let before = scrape_metrics(&mut signer);
+    assert_success(run_with_input(Command::new("promtool").args(["check", "metrics"]), before.as_bytes()));
+    assert!(!is_alert_firing(&before, &before, "RamvaultBackupFailing"));
+
+    wait_until("a file replaces the directory", || {
+        std::fs::remove_dir_all(store.get_path("backups")).ok();
+        std::fs::write(store.get_path("backups"), "").is_ok()
+    });
+    wait_until("a backup fails", || {
+        !scrape_metrics(&mut signer).contains("\nramvault_backup_failures_total 0")
+    });
+    signer.call_until_final(&create_payment(1, 1));
+    assert!(is_alert_firing(&before, &scrape_metrics(&mut signer), "RamvaultBackupFailing"));
+}
+
+#[test]
+fn a_deleted_key_that_was_exported_leaves_no_copy_in_the_signers_memory() {
+    let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
+    SignerProcess::start(&cluster).call_until_final(&json!({"create": {"wallet": 1, "balance": 0}}));
+    let seed = cluster.attach().read(1).wait().unwrap().data().unwrap()[8..40].to_vec();
+    let mut signer = start_signer_with_backups(&cluster, &store, &[]);
+    signer.call_until_final(&json!({"show": {"wallet": 1}}));
+    wait_for_backup(&store);
+    assert!(signer.count_copies(&seed) > 0, "the search misses the cached sector");
+    signer.call_until_final(&json!({"delete": {"wallet": 1}}));
+    wait_for_backup(&store);
+    assert_eq!(signer.count_copies(&seed), 0);
+}
