@@ -23,7 +23,6 @@ const VERIFICATION_INTERVAL_COUNT: u32 = 12;
 const FULL_RETRY_INTERVAL_COUNT: u32 = 12;
 /// Smaller increments restore in a moment, however small the full backup is.
 const MIN_REPLACED_INCREMENT_BYTES: u64 = 256 << 20;
-const NICENESS: i32 = 10;
 
 /// Backs up a volume on threads of its own. No call on the volume ever waits for them.
 ///
@@ -125,8 +124,6 @@ struct Worker {
 
 impl Worker {
     fn run(mut self, stop_receiver: &Receiver<()>) -> Result<(), BackupError> {
-        // Linux applies it to this thread and its children only.
-        rustix::process::setpriority_process(None, NICENESS).ok();
         let result = self.run_intervals(stop_receiver);
         self.shared.is_cancelled.store(true, Relaxed);
         self.background_thread.map(JoinHandle::join);

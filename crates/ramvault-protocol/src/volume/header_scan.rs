@@ -72,7 +72,11 @@ impl<C> VolumeState<C> {
     /// A restore follows a majority seal that no signer saw. No offer replaces the home's damaged copy of a sector that has
     /// a line, and the members count as damaged until that line is evicted.
     pub(super) fn scan_offered_home(&mut self, home: usize) {
-        if self.scans.offered_homes.insert(home) {
+        // A close would wait for the scan of a home that does not answer.
+        if self.is_home_ready(home)
+            && self.check_availability(home).is_ok()
+            && self.scans.offered_homes.insert(home)
+        {
             self.start_scan(home, ScanPurpose::Restore);
         }
     }

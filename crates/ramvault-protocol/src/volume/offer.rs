@@ -76,9 +76,6 @@ impl<C> VolumeState<C> {
                 Target { entry, is_discard: body.is_none(), body, expected_version: Some(copy.version) };
             self.scheduler[id].targets.push(target);
             let home = location.home;
-            if mode == OfferMode::Restore {
-                self.scan_offered_home(home);
-            }
             if !self.is_home_ready(home)
                 && self.check_availability(home).is_ok()
                 && self.arrays[home].attach_waiters.last() != Some(&id)
@@ -104,6 +101,9 @@ impl<C> VolumeState<C> {
         for index in 0..copy_count {
             let key = self.scheduler[id].targets[index].entry;
             let (array, array_index) = self.find_value_location(key);
+            if mode == OfferMode::Restore {
+                self.scan_offered_home(self.sectors[key].location.home);
+            }
             if let Some(version) = self.sectors[key].value.as_ref().map(|value| value.version) {
                 self.set_outcome(id, index, self.compare_versions(id, index, version));
             } else if self.is_home_ready(array) && self.check_availability(array).is_ok() {
