@@ -72,3 +72,12 @@ On a machine with a load of 60, one run with deadlines fell to 878 updates/s, ag
 
 With both changes, the run of the first table (13 hosts on 8 CPUs, 150,000 `update` calls/s, 50 ms) kept 81, 86 and 93% of the goodput without deadlines, with 0.08, 0.3 and 0.3% `OutcomeUnknown`. One run of the earlier library between those had 82% and 2.2%. The machine's other CPUs were saturated. With the run's own CPUs saturated too, it kept 43%.
 So the targets of 90% and 0.1% are not reliably met there, and the successes' p99 stays near the deadline.
+
+On 32 idle vCPUs with 3 million loaded sectors, `update_many` and a deadline of 50 ms, in two runs with the smaller budget alone:
+
+| offered | goodput, % of that without deadlines | p99, ms | late refusals, % | `OutcomeUnknown`, % |
+|---|---|---|---|---|
+| 700,000/s | 87, 98 of 195,000 and 180,000/s | 27, 27 | 0.10, 0.04 | under 0.001 |
+| 3,000,000/s | 86, 84 of 215,000 and 207,000/s | 29, 33 | 0.03, 0.02 | under 0.001 |
+
+So the goodput misses 90% in three of four runs. At the higher rate, 0.1% of the calls also failed without effect under another error.

@@ -72,3 +72,14 @@ With huge pages, a killed signer with 1 million sectors still took 120 ms to exi
 
 The keeper's risk is that of `vfork`: the signer can write to its stack, and may later drop privileges that the keeper still has. So the keeper installs a seccomp filter or exits. It holds no socket, and the memory lives as long as before.
 On 12 vCPUs, with full lines and a read cache, a killed signer now exits in 2 to 3 ms, and its standby commits after 54 to 56 ms. Of those, 20 to 30 are the wait for a redial.
+
+## At full size
+
+On 32 idle vCPUs of AMD EPYC, with 3 million filled sectors and two clusters of each layout. The vCPUs waited 0.7 to 3.6 s for the host per cluster. The earlier figures are those published for this machine, not alternating runs.
+
+| ms | before | now | goal |
+|---|---|---|---|
+| `bench`, attach to first commit, 10 runs | 167 to 191 | 45 to 54, median 49 | 50 |
+| the same with one member per enclave, 10 runs | 212 to 253 | 65 to 90 | 185 |
+| `time_takeover` with the whole volume loaded, kill to first commit | | 73, 65 | 100 |
+| the same with one member per enclave, one run | | 110 | 100 |
