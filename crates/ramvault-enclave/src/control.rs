@@ -8,6 +8,7 @@
 mod client;
 mod connection;
 pub(crate) mod join_gate;
+mod publication;
 pub(crate) mod server;
 
 use std::fmt;
@@ -22,7 +23,8 @@ use ramvault_transport::{Address, TransportStatus};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{ControlClient, ControlError};
-pub use self::server::{create_array_socket_prefix, create_count_socket_name, get_peer_credentials};
+pub use self::publication::{create_array_socket_prefix, create_digest_socket_name};
+pub use self::server::get_peer_credentials;
 pub use ramvault_protocol::{PeerAnswer, PeerView};
 
 /// The longest request or response line.

@@ -7,9 +7,9 @@ use std::os::unix::net::{SocketAddr, UnixStream};
 
 use mio::net::UnixListener;
 use mio::{Interest, Registry, Token};
-use ramvault_protocol::ArrayId;
 
 use super::connection::Connection;
+use super::publication::{Publication, format_slot_fields};
 use super::{EndedMember, MemberRequest, Request, RequestError, Response};
 
 pub(crate) const CONTROL_TOKEN: Token = Token(usize::MAX);
@@ -20,10 +20,7 @@ pub(crate) struct ControlServer {
     /// Oldest first, so that an earlier host's requests precede those of its successor.
     connections: Vec<Connection>,
     listener: Option<UnixListener>,
-    /// One for each assigned member. They accept nothing. See [`create_array_socket_prefix`].
-    array_listeners: Vec<(ArrayId, Option<UnixListener>)>,
-    /// Absent while `array_listeners` may lack a member that runs. See [`create_count_socket_name`].
-    count_listener: Option<UnixListener>,
+    publication: Publication,
 }
 
 /// The result of one step of the server.
@@ -42,12 +39,7 @@ impl ControlServer {
     pub(crate) fn new(stream: UnixStream, registry: &Registry) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
         let connection = Connection::new(mio::net::UnixStream::from_std(stream), registry)?;
-        Ok(Self {
-            connections: vec![connection],
-            listener: None,
-            array_listeners: Vec::new(),
-            count_listener: None,
-        })
+        Ok(Self { connections: vec![connection], listener: None, publication: Publication::default() })
     }
 
     /// Handles at most one request or connection.
@@ -59,34 +51,24 @@ impl ControlServer {
     ) -> ControlState {
         let (mut idle_state, mut has_new_member) = (ControlState::Blocked, false);
         for index in 0..self.connections.len() {
-            let mut is_count_outdated = false;
             let result = self.connections[index].exchange_line(registry, |request| match request {
                 Request::Supervise { socket_name: Some(ref name), .. } => {
                     self.listener = Some(bind_listener(name, registry)?);
+                    self.publication.socket_name = Some(name.clone());
                     handle_request(request)
                 }
                 Request::ForBootMember(MemberRequest::Assign(ref assignment))
                 | Request::ForMember { request: MemberRequest::Assign(ref assignment), .. } => {
-                    let array_id = assignment.genesis.compute_id();
-                    let index_field =
-                        assignment.array_index.map(|index| format!("{index}/")).unwrap_or_default();
-                    let slot_fields = format!("{index_field}{}", assignment.slot);
-                    (self.count_listener, is_count_outdated) = (None, true);
-                    let response = handle_request(request)?;
+                    let (array_id, slot_fields) =
+                        (assignment.genesis.compute_id(), format_slot_fields(assignment));
+                    let response = self
+                        .publication
+                        .publish_member(array_id, &slot_fields, || handle_request(request))?;
                     has_new_member = true;
-                    // Without it, a later host only cannot replace this enclave while it hangs.
-                    let listener = self
-                        .listener
-                        .as_ref()
-                        .and_then(|listener| publish_array(listener, array_id, &slot_fields));
-                    self.array_listeners.push((array_id, listener));
                     Ok(response)
                 }
                 request => handle_request(request),
             });
-            if is_count_outdated {
-                self.publish_count();
-            }
             match result.map_err(|error| error.kind()) {
                 Ok(()) | Err(io::ErrorKind::Interrupted) => return ControlState::Ready,
                 Err(io::ErrorKind::WouldBlock) => {}
@@ -119,16 +101,8 @@ impl ControlServer {
 
     /// Call `serve_request` next.
     pub(crate) fn announce_end(&mut self, ended: EndedMember) {
-        self.count_listener = None;
-        self.array_listeners.retain(|(array_id, _)| ended.array.is_none_or(|(other, _)| other != *array_id));
-        self.publish_count();
+        ended.array.into_iter().for_each(|(array_id, _)| self.publication.withdraw_member(array_id));
         self.connections.iter_mut().for_each(|connection| connection.announce_end(ended));
-    }
-
-    fn publish_count(&mut self) {
-        let create_name =
-            |socket_name: &str| create_count_socket_name(socket_name, self.array_listeners.len());
-        self.count_listener = self.listener.as_ref().and_then(|listener| publish_name(listener, create_name));
     }
 
     /// An abstract socket has no permissions, so this checks the peer's user.
@@ -141,32 +115,6 @@ impl ControlServer {
         }
         Ok(())
     }
-}
-
-/// For each assigned member, an enclave listens at this abstract name followed by `[ARRAY_INDEX/]SLOT/ARRAY_ID`, so
-/// that a host can identify it while it hangs. Release 0.3.0 has only `ARRAY_ID`.
-/// `socket_name` is that of its control socket, whose last field is random.
-pub fn create_array_socket_prefix(socket_name: &str) -> String {
-    format!("ramvault-array/{}/", socket_name.rsplit('/').next().unwrap_or_default())
-}
-
-/// An enclave listens at this abstract name while it has `member_count` assigned members. A host that has found as
-/// many by their sockets knows all.
-pub fn create_count_socket_name(socket_name: &str, member_count: usize) -> String {
-    format!("{}count-{member_count}", create_array_socket_prefix(socket_name))
-}
-
-fn publish_array(listener: &UnixListener, array_id: ArrayId, slot_fields: &str) -> Option<UnixListener> {
-    let digits = String::from_iter(array_id.0.map(|byte| format!("{byte:02x}")));
-    publish_name(listener, |socket_name| {
-        format!("{}{slot_fields}/{digits}", create_array_socket_prefix(socket_name))
-    })
-}
-
-/// `create_name` gets the name of the control socket `listener`.
-fn publish_name(listener: &UnixListener, create_name: impl FnOnce(&str) -> String) -> Option<UnixListener> {
-    let name = create_name(str::from_utf8(listener.local_addr().ok()?.as_abstract_name()?).ok()?);
-    UnixListener::bind_addr(&SocketAddr::from_abstract_name(name).ok()?).ok()
 }
 
 fn bind_listener(name: &str, registry: &Registry) -> Result<UnixListener, RequestError> {

@@ -38,8 +38,9 @@ impl ArrayStatus {
             standbys: Vec::new(),
             slot_hosts: Default::default(),
         };
+        // Its volume is erased, so it must hold back no work.
         if array.members.is_empty() {
-            return array;
+            return Self { loss_tolerance: geometry.loss_tolerance() as i32, ..array };
         }
         array.lifecycle = array.find_newest_member().and_then(|member| member.report.lifecycle.clone());
         let standby_slots = array.find_unreported_occupants(seen);

@@ -15,7 +15,9 @@ use std::os::unix::net::{self, UnixDatagram, UnixStream};
 use anyhow::{Context, Result, ensure};
 use ramvault_channel::{ReleaseCertificate, generate_random_bytes};
 use ramvault_codec::compute_digest;
-use ramvault_enclave::control::{create_array_socket_prefix, create_count_socket_name, get_peer_credentials};
+use ramvault_enclave::control::{
+    create_array_socket_prefix, create_digest_socket_name, get_peer_credentials,
+};
 use ramvault_protocol::{ArrayId, Release};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, geteuid};
@@ -110,9 +112,10 @@ impl FoundEnclave {
         credentials.is_ok_and(|credentials| credentials.pid as u32 == self.process.pid)
     }
 
-    /// Returns whether it says that it has `member_count` members.
-    pub fn has_member_count(&self, member_count: usize) -> bool {
-        self.has_published_name(&create_count_socket_name(&self.socket_name, member_count))
+    /// Returns whether it says that it has no member besides `members`.
+    pub fn has_only_members(&self, members: &[PublishedMember]) -> bool {
+        let array_ids = members.iter().map(|member| member.array_id);
+        self.has_published_name(&create_digest_socket_name(&self.socket_name, array_ids))
     }
 
     /// Omits the members that it could not publish.

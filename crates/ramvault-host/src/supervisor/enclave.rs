@@ -74,7 +74,7 @@ struct State {
     is_adopted: bool,
     /// False until an adopted shared enclave has listed its members and listeners.
     has_member_list: bool,
-    /// An adopted enclave had published as many members as it counts.
+    /// An adopted enclave had published its members, and the digest of just those.
     has_published_all_members: bool,
     listeners: listeners::Listeners,
     standing: Standing,
@@ -163,7 +163,7 @@ impl Enclave {
     /// Takes over an enclave of an earlier host process.
     pub fn adopt(found: FoundEnclave, ip: IpAddr, domain: Option<DomainId>) -> io::Result<Self> {
         let mut published_members = found.list_published_members();
-        let has_published_all_members = found.has_member_count(published_members.len());
+        let has_published_all_members = found.has_only_members(&published_members);
         let FoundEnclave { socket_name, kind, label, process, socket, .. } = found;
         let (log, enclave_log) = io::pipe()?;
         let address = SocketAddr::new(ip, label.port);
