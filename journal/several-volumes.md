@@ -13,7 +13,7 @@
 ## Array indexes never shift
 
 Slots, socket names, saved standbys, drain margins and orders all name an array by its index. If an erasure removed entries, a host with the old layout would apply a margin or an order to another volume's array.
-So an erased array stays in the layout without members, and its index is never reused. It keeps its genesis, by whose id a host that was down finds the members to wipe. That costs about 1.5 KB per erased array.
+So an erased array stays in the layout without members, and its index is never reused. It keeps its genesis, by whose id a host that was down finds the members to wipe. That costs 3.1 KB per erased array of 15 slots, against 7.5 KB for one that serves.
 
 `volume_id` stays the id of array 0, and names the deployment. The acceptors are the hosts of the first array that has members. They are a function of the preceding generation, as before, so the agreement needed no new rule.
 
@@ -44,12 +44,14 @@ and a host with such a layout refuses a request without `supports_volumes`. The 
 ## Placement
 
 An enclave has one thread, and a cache array takes every write of its volume. Planning each volume as the first one is planned gives it a home group per set of hosts, and a cache group. On 150 hosts, the second volume would then take the last enclaves, and ten cache arrays would share two groups.
-So later homes join the emptiest running group, and the free enclaves go to cache arrays. Planned, not run, for ten volumes of 64 homes in three zones:
+So later homes join the emptiest running group, and the free enclaves go to cache arrays. For ten volumes in three zones:
 
-| hosts | cache arrays per enclave | per host |
-|---|---|---|
-| 150 | 1 | 1 |
-| 45 | up to 2 | up to 4 |
+| hosts | volumes | cache arrays per enclave | per host |
+|---|---|---|---|
+| 150, planned in a test | 64 homes, 10 million sectors | 1 | 1 |
+| 45 daemons on one machine | 16 homes, 20,000 sectors | 2 or 3, and 1 beside the homes | 3 or 4 |
+
+No run has loaded ten volumes at 20,000 updates/s each.
 
 A cache array does not take a host's last enclave while it can join a group, because `move` needs that room.
 A deployment's first cache enclaves were dedicated processes, which can take no second member. They now start as shared ones, except in a local cluster, which has no limit on enclaves.

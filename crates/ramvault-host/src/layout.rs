@@ -1,6 +1,7 @@
 //! The layout: which host runs each slot, at which address, with which build.
 
 mod change;
+mod download;
 mod encoding;
 mod groups;
 mod selection;
@@ -13,6 +14,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use anyhow::Result;
 pub(crate) use change::LayoutChange;
+pub(crate) use download::{download_layouts, query_headers};
 use ramvault_channel::ReleaseCertificate;
 pub use ramvault_control::SlotId;
 use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemoryPlan, PrefillKind};

@@ -99,7 +99,7 @@ fn volumes_share_enclaves_and_each_credential_opens_only_its_own() {
 }
 
 #[test]
-fn one_move_drain_and_upgrade_cover_every_volume() {
+fn one_drain_and_one_upgrade_cover_every_volume() {
     let (first, _hosts) = start_deployment(&[]);
     let second = add_volume(&first, &SIZE);
     let loads = [&first, &second].map(|cluster| UpdateLoad::start(cluster.attach()));

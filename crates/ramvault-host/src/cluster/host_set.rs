@@ -15,7 +15,7 @@ use super::{STATUS_TIMEOUT, save_layout};
 use crate::control::{HostClient, Keyring, REQUEST_TIMEOUT, Request, query_hosts};
 use crate::directory::{VolumeFile, VolumeSelection};
 use crate::files::try_lock_file;
-use crate::layout::ReportedLayouts;
+use crate::layout::{ReportedLayouts, download_layouts, query_headers};
 use crate::{ClusterDirectory, Deployment, HostConfig, Layout};
 
 /// The hosts of a cluster directory, with or without a volume.
@@ -108,15 +108,22 @@ impl HostSet {
         newest.inspect(|layout| drop(save_layout(self, layout)))
     }
 
-    /// Omits the hosts that are silent, or whose layout the current keys do not verify.
-    pub fn query_verified_layouts(&self, timeout: Duration) -> ReportedLayouts {
-        self.query_newer_layouts(0, timeout)
+    /// Returns a later generation than `layout` from a host that names one within `header_timeout`.
+    pub fn fetch_newer_layout(&self, layout: &Layout, header_timeout: Duration) -> Option<Arc<Layout>> {
+        let answers =
+            query_headers(self.create_clients(|_| true), layout.generation, header_timeout).into_iter();
+        let claims = answers.filter_map(|(client, header)| Some((client, header?)));
+        let claims = claims.filter(|(_, header)| header.volume_id == layout.volume_id).collect();
+        download_layouts(claims, STATUS_TIMEOUT)
+            .find_newest(layout.volume_id)
+            .filter(|newer| newer.is_newer_than(layout))
     }
 
-    pub fn query_newer_layouts(&self, known_generation: u64, timeout: Duration) -> ReportedLayouts {
-        let results = query_hosts(self.create_clients(|_| true), timeout, move |client| {
+    /// Omits the hosts that are silent, or whose layout the current keys do not verify.
+    pub fn query_verified_layouts(&self, timeout: Duration) -> ReportedLayouts {
+        let results = query_hosts(self.create_clients(|_| true), timeout, |client| {
             let layout: Option<Arc<Layout>> =
-                client.send_request(Request::GetLayout { known_generation, is_header_only: false })?;
+                client.send_request(Request::GetLayout { known_generation: 0, is_header_only: false })?;
             let layout = layout.context("the host has no layout")?;
             layout.validate().and_then(|()| client.keyring.verify_layout(&layout))?;
             Ok((client.host.name.clone(), layout))

@@ -32,7 +32,7 @@ mod volumes;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -58,6 +58,8 @@ use crate::{ClusterDirectory, ClusterStatus, Deployment, HostConfig, Layout, Slo
 
 /// A host reports a missing or damaged build as a crash loop until it has downloaded it.
 const CRASH_LOOP_TIMEOUT: Duration = Duration::from_secs(8);
+/// With `STATUS_TIMEOUT`, below the 2 s that `status` promises.
+const HEADER_TIMEOUT: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// An enclave's memory besides its `MemoryPlan`: code and buffers.
 pub(crate) const MEMBER_OVERHEAD_BYTES: u64 = 4 << 20;
@@ -71,6 +73,7 @@ pub struct Cluster {
     layout: Mutex<Arc<Layout>>,
     /// The hosts of the slots that ran on standbys in the last status.
     standby_hosts: Mutex<BTreeMap<SlotId, String>>,
+    first_refresh: Once,
 }
 
 impl Cluster {
@@ -97,7 +100,12 @@ impl Cluster {
 
     fn new(hosts: HostSet, layout: Arc<Layout>) -> Self {
         hosts.keyring.set_host_keys(&layout.host_keys);
-        Self { hosts, layout: Mutex::new(layout), standby_hosts: Mutex::default() }
+        Self {
+            hosts,
+            layout: Mutex::new(layout),
+            standby_hosts: Mutex::default(),
+            first_refresh: Once::new(),
+        }
     }
 
     pub fn directory(&self) -> &ClusterDirectory {
@@ -128,9 +136,20 @@ impl Cluster {
 
     /// Asks every host about all volumes. It never attaches, and reports whatever does not answer in time as unreachable.
     pub fn get_status(&self) -> ClusterStatus {
+        self.first_refresh.call_once(|| self.refresh_shared_layout());
         let (previous, status) = (self.get_layout(), self.collect_status());
         // The directory's layout may predate a `trust-host`, and so have refused that host.
         if self.get_layout().host_keys == previous.host_keys { status } else { self.collect_status() }
+    }
+
+    /// A change from one volume's directory outdates all the others. Every host would then send the layout with its
+    /// report, and ten volumes on 45 hosts make many reports late.
+    fn refresh_shared_layout(&self) {
+        let layout = self.get_layout();
+        let newer =
+            layout.has_added_volumes().then(|| self.hosts.fetch_newer_layout(&layout, HEADER_TIMEOUT));
+        // The files are a cache here, and a read-only directory must not fail `status`.
+        newer.flatten().into_iter().for_each(|newer| drop(self.adopt_layout(newer)));
     }
 
     fn collect_status(&self) -> ClusterStatus {
@@ -141,7 +160,10 @@ impl Cluster {
         };
         let status = sources.collect_status(|reports| {
             for layout in reports.iter().filter_map(|report| report.newer_layout.as_ref()) {
-                if layout.validate().is_ok() && self.hosts.keyring.verify_layout(layout).is_ok() {
+                if layout.generation > self.get_layout().generation
+                    && layout.validate().is_ok()
+                    && self.hosts.keyring.verify_layout(layout).is_ok()
+                {
                     // The files are a cache here, and a read-only directory must not fail `status`.
                     self.adopt_layout(layout.clone()).ok();
                 }

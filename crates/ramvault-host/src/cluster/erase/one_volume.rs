@@ -8,11 +8,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use ramvault_protocol::{ArrayId, Epoch};
 
-use super::{EraseScope, Erasure, check_unlisted_hosts, check_volume_is_unused, stop_local_host};
+use super::{
+    EraseScope, Erasure, check_unlisted_hosts, check_volume_is_unused, confirm_erasure, stop_local_host,
+};
 use crate::cluster::commit::{CONFLICT_MESSAGE, has_volume_on_hosts};
 use crate::cluster::{Cluster, HostSet, is_reachable, load_layout};
 use crate::control::{Access, ChangeRequest, HostClient, Request};
 use crate::status::STATUS_TIMEOUT;
+use crate::volume_identity::VolumeIdentity;
 use crate::{ClusterDirectory, ClusterStatus, LOCAL_HOST_NAME, Layout, VolumeEntry};
 
 impl Cluster {
@@ -26,12 +29,12 @@ impl Cluster {
         };
         let local_layout = hosts.deployment.local.then(|| directory.find_local_layout()).flatten();
         let saved = local_layout.or_else(|| load_layout(directory).ok().flatten()).map(Arc::new);
-        let newer =
-            hosts.query_newer_layouts(saved.as_ref().map_or(0, |layout| layout.generation), STATUS_TIMEOUT);
-        let layout = match (saved, selection.get_named_id()) {
-            (Some(saved), _) => newer.find_newest(saved.volume_id).or(Some(saved)),
-            (None, id) => {
-                id.and_then(|id| newer.find_deployment(id)).or_else(|| newer.select_served_volume())
+        let layout = match saved {
+            Some(saved) => hosts.fetch_newer_layout(&saved, STATUS_TIMEOUT).or(Some(saved)),
+            None => {
+                let layouts = hosts.query_verified_layouts(STATUS_TIMEOUT);
+                let named = selection.get_named_id().and_then(|id| layouts.find_deployment(id));
+                named.or_else(|| layouts.select_served_volume())
             }
         };
         Ok(layout.filter(|layout| layout.has_added_volumes() || selection.file.is_some()).map(|layout| {
@@ -75,6 +78,11 @@ impl Cluster {
             return self.erase_deployment(is_dispensable, None);
         }
         let has_other_volume = || !self.get_layout().list_volumes().iter().all(is_dispensable);
+        let has_volume = || self.get_layout().find_volume(id).is_some();
+        if !has_volume() {
+            // The next generation completes or voids the proposal of its `create`. The checks below come after that.
+            self.retry_on_conflict(|| self.commit_erasure(None))?;
+        }
         let mut max_epoch = None;
         if let Some(volume) = self.get_layout().find_volume(id).filter(|volume| !volume.is_erased) {
             max_epoch = (!is_forced).then(|| check_volume_is_unused(self, &volume)).transpose()?;
@@ -85,7 +93,8 @@ impl Cluster {
                 self.wipe_volume(id, max_epoch.take(), &status)?;
             }
         }
-        let commit_erasure = || if has_other_volume() { self.commit_erasure(Some(id)) } else { Ok(()) };
+        let commit_erasure =
+            || if has_volume() && has_other_volume() { self.commit_erasure(Some(id)) } else { Ok(()) };
         self.retry_on_conflict(commit_erasure)
             .context("the volume's members may be wiped, but the layout still has it; run `down` again")?;
         if has_other_volume() {
@@ -135,7 +144,7 @@ impl Cluster {
         result.map(drop).context("not every host has wiped the volume, so the credential is kept")
     }
 
-    /// If the layout lacks the volume, the new generation voids the proposal that an interrupted `create` may have left.
+    /// Without `id`, the new generation changes nothing.
     fn commit_erasure(&self, id: Option<ArrayId>) -> Result<()> {
         let generation = self.get_layout().generation;
         let (status, base) = (self.settle_layout()?, self.get_layout());
@@ -167,7 +176,7 @@ impl Cluster {
         // The volume is erased whether or not the others can use its room.
         self.refresh_standbys(None, None).ok();
         if is_own {
-            self.directory().remove_volume_files(Some(id))?;
+            self.directory().remove_volume_files(has_existed.then_some(id))?;
         }
         let remaining_count = self.get_layout().list_live_volumes().len();
         Ok(if has_existed { Erasure::Volume { remaining_count } } else { Erasure::NoVolume })
@@ -186,6 +195,7 @@ impl Cluster {
         if self.deployment().local {
             stop_local_host(&directory.resolve_deployment_directory()?, &layout)?;
         }
+        confirm_erasure(&VolumeIdentity::from_layout(&layout), directory)?;
         let mut erased_ids = layout.list_volumes().into_iter().filter(is_erased).map(|volume| volume.id);
         let credential_id = self.hosts.selection.lock().credential_id;
         directory.remove_executables()?;

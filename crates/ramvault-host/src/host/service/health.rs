@@ -167,8 +167,9 @@ impl Service {
         let addresses = (members.map(|member| (&member.host, member.address)))
             .chain(standbys.map(|standby| (&standby.host, standby.address)));
         let peers = addresses.filter(|(host, _)| **host != self.config.name);
-        let addresses: Vec<_> = peers.map(|(_, address)| address).take(MAX_PROBE_COUNT).collect();
-        self.health.probes.list_unreachable(addresses)
+        // Up to 256 members have one address.
+        let addresses = BTreeSet::from_iter(peers.map(|(_, address)| address));
+        self.health.probes.list_unreachable(addresses.into_iter().take(MAX_PROBE_COUNT).collect())
     }
 
     /// Returns those of `ports` at which this host cannot open a connection to the host `peer_name`.

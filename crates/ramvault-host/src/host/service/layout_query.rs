@@ -1,18 +1,16 @@
-//! Asks other hosts for a newer layout. It is downloaded from one of them, however many have it.
+//! Asks other hosts for a newer layout, and decides whether it is this host's.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use ramvault_control::Report;
 
 use super::Service;
 use super::synchronization::PEER_TIMEOUT;
 use crate::Layout;
-use crate::control::{HostClient, LayoutHeader, Request, generate_random_id, query_hosts};
-use crate::layout::ReportedLayouts;
+use crate::control::{Request, generate_random_id, query_hosts};
+use crate::layout::{download_layouts, query_headers};
 
 pub(super) struct LayoutAnswers {
     pub newer_layout: Option<Arc<Layout>>,
@@ -21,48 +19,6 @@ pub(super) struct LayoutAnswers {
     pub asked_count: usize,
     /// The hosts that have answered that they have no newer layout.
     pub without_newer_count: usize,
-}
-
-/// Omits the hosts that do not answer.
-fn query_headers(
-    clients: Vec<HostClient>,
-    known_generation: u64,
-    timeout: Duration,
-) -> Vec<(HostClient, Option<LayoutHeader>)> {
-    let results = query_hosts(clients, timeout, move |client| {
-        Ok((
-            client.clone(),
-            client.send_request(Request::GetLayout { known_generation, is_header_only: true })?,
-        ))
-    });
-    results.into_iter().flatten().collect()
-}
-
-/// Fails unless the host has a valid layout that is at least as new as it has claimed in `header`.
-fn download_layout(client: &HostClient, header: LayoutHeader) -> Result<Arc<Layout>> {
-    let layout: Option<Arc<Layout>> =
-        client.send_request(Request::GetLayout { known_generation: 0, is_header_only: false })?;
-    let layout = layout
-        .filter(|layout| layout.volume_id == header.volume_id && layout.generation >= header.generation);
-    let layout = layout.context("the host no longer has the layout that it has named")?;
-    layout.validate().and_then(|()| client.keyring.verify_layout(&layout)).map(|()| layout)
-}
-
-/// Returns the newest valid layout of each volume in `claims`, with the host that sent it.
-fn download_layouts(mut claims: Vec<(HostClient, LayoutHeader)>, timeout: Duration) -> ReportedLayouts {
-    claims.sort_by_key(|(_, header)| Reverse(header.generation));
-    let mut layouts = Vec::<(String, Arc<Layout>)>::new();
-    for (client, header) in claims {
-        if layouts.iter().all(|(_, layout)| layout.volume_id != header.volume_id) {
-            let peer = client.host.name.clone();
-            match query_hosts(vec![client], timeout, move |client| download_layout(client, header)).remove(0)
-            {
-                Ok(layout) => layouts.push((peer, layout)),
-                Err(error) => tracing::warn!(peer, error = format!("{error:#}"), "invalid layout"),
-            }
-        }
-    }
-    ReportedLayouts(layouts)
 }
 
 impl Service {
