@@ -4,3 +4,36 @@
 Does the main job still hold on 13 separate machines: without errors, near the bare messages' p99, and with a load that yields? The answer must come while the protocol can still change.
 
 The smallest setup that has one member of each array per machine is 13 storage machines and a signer.
+
+## Measurements
+
+`98db4fb2` with defaults, 3 million sectors, 20,000 updates/s. 13 storage VMs with 3 vCPUs and a signer with 8, joined by user-space tunnels with an idle round trip of 2 ms and a 60,000-byte MTU. The runs are in their order. No call failed, and no answer was wrong.
+
+| run | seconds | p50, ms | p99, ms | packets sent per s | attach, ms |
+|---|--:|--:|--:|--:|--:|
+| default, just after the fill | 60 | 12.3 | 157 | 27,000 | 148 |
+| bare messages | 15 | 5.5 | 68 | | |
+| default | 40 | 10.2 | 39 | 33,500 | 94 |
+| bare messages | 8 | 2.9 | 36 | | |
+| a read cache, and no background load | 20 | 12.3 | 44 | 31,300 | 72 |
+| Valkey | 20 | 13.0 | 54 | 18,900 | |
+| default | 40 | 10.1 | 44 | 33,200 | 71 |
+| bare messages | 8 | 2.2 | 46 | | |
+| a read cache | 20 | 17.3 | 46 | 24,300 | 73 |
+| Valkey | 20 | 23.2 | 76 | 13,700 | |
+| default | 25 | 12.1 | 83 | 31,400 | 67 |
+| default | 30 | 15.9 | 146 | 23,900 | 206 |
+| default at 100 updates/s | 25 | 3.9 | 18 | 4,500 | 86 |
+| bare messages | 6 | 10.9 | 51 | | |
+| 10,000 sectors, all in memory | 12 | 26.6 | 123 | 6,700 | 141 |
+| bare messages, 2,500 rounds/s of 5,000 bytes | 6 | 13.3 | 45 | | |
+| the same 10,000 sectors, without polling | 12 | 14.6 | 57 | 8,200 | 133 |
+| bare messages | 6 | 7.7 | 51 | | |
+| default; every enclave of 3 machines killed | 40 | 12.4 | 128 | 28,900 | 64 |
+
+After the kill, all members voted again within about 13 s. Its seconds had a p99 of 32 to 66 ms, and the run's worst ones came long after it. Its history of 800,340 operations has no violation.
+
+**The network's own p99 was 36 to 68 ms, so these latencies rank nothing finely.** In the two alternating rounds the p99 was 0.72 and 0.58 of Valkey's, and about that of the bare messages. Two results do not depend on that noise:
+
+1. **The background load starves on a network with jitter.** It moved 20 to 25 MB/s, at 100 updates/s as well as at 20,000, so it would take about 10 minutes. The fill had written 12 GB over the same links in under 50 s. Its window takes the jitter for a queue of its own making.
+2. **Cold reads triple the packets.** Commits need about 7,000 per second. Release 0.3.0 sent 9,000 to 12,000 in all, and this one up to 33,500, beside tunnels that took 1.2 of the signer's cores. Its p50 was 4.4 to 6.7 ms on other machines, against 10 to 16 here.
