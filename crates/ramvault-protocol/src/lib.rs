@@ -49,7 +49,7 @@ pub use record::{Genesis, GenesisError, Occupancy, Owner, Record, RecordFormat};
 pub use recover_order::{RecoverError, RecoverOrder};
 pub use service::{Admission, JoinPolicy, PeerAnswer, PeerView, Service, Sessions};
 pub use shard_batch::{Content, SectorShards, ShardBatch};
-pub use writer::{ArrayWriter, EncodeJob, EncodedEntry, LabelJob, WriterConfig, WriterSetup};
+pub use writer::{ArrayWriter, EncodeJob, EncodedEntry, LabelJob, PendingMessage, WriterConfig, WriterSetup};
 
 /// The most sector writes in one entry, which commits as a whole.
 pub const MAX_ENTRY_WRITES: usize = 64;

@@ -220,7 +220,12 @@ impl ShardBatch {
 
     /// Returns an upper bound on the encoded size.
     pub(crate) fn estimate_encoded_bytes(&self) -> usize {
-        self.bytes.len() + self.headers.len() + 32 * (self.len() + 1)
+        Self::estimate_bytes(self.len(), self.bytes.len() + self.headers.len())
+    }
+
+    /// `content_bytes` counts the shards and headers.
+    pub(crate) fn estimate_bytes(item_count: usize, content_bytes: usize) -> usize {
+        content_bytes + 32 * (item_count + 1)
     }
 
     #[inline]

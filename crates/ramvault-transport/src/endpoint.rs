@@ -8,7 +8,9 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use ramvault_channel::Refusal;
-use ramvault_protocol::{Message, NodeKey, Peer, Release, Slot, Timestamp, Transmit, Version};
+use ramvault_protocol::{
+    Destination, Message, NodeKey, Peer, PendingMessage, Release, Slot, Timestamp, Transmit, Version,
+};
 
 use self::reachability::DialTest;
 use self::routing::Route;
@@ -229,9 +231,9 @@ impl EndpointMut<'_> {
         self.get_admission_mut().counters.record_send(result)
     }
 
-    pub(crate) fn defer_send(&mut self, now: Timestamp, transmit: Transmit) {
-        let channel = self.find_channel(now, transmit.destination);
-        let result = channel.map(|channel| self.shared.links.defer_message(now, channel, transmit.message));
+    pub(crate) fn defer_send(&mut self, now: Timestamp, destination: Destination, message: PendingMessage) {
+        let channel = self.find_channel(now, destination);
+        let result = channel.map(|channel| self.shared.links.defer_message(now, channel, message));
         self.get_admission_mut().counters.record_send(result);
     }
 

@@ -104,6 +104,10 @@ impl SendHalf {
             || (!self.backlog.is_empty() && self.sealer.is_some())
     }
 
+    pub(crate) fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
     pub(crate) fn is_blocked(&self) -> bool {
         self.is_blocked
     }

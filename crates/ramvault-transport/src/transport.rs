@@ -7,7 +7,7 @@ use std::sync::Arc;
 use mio::Registry;
 use mio::event::Event;
 use ramvault_channel::{ArrayPolicy, BootKey, Evidence, LocalNode, VersionRange};
-use ramvault_protocol::{ArrayId, Genesis, Slot, Timestamp, Transmit};
+use ramvault_protocol::{ArrayId, Destination, Genesis, PendingMessage, Slot, Timestamp};
 use socket2::Socket;
 
 use crate::endpoint::{Endpoint, EndpointState, SharedState};
@@ -264,8 +264,14 @@ impl Transport {
     }
 
     /// Like `send`, but leaves the work to a job from [`take_send_job`](Self::take_send_job).
-    pub fn defer_send(&mut self, now: Timestamp, id: EndpointId, transmit: Transmit) {
-        self.get_endpoint_mut(id).defer_send(now, transmit);
+    pub fn defer_send(
+        &mut self,
+        now: Timestamp,
+        id: EndpointId,
+        destination: Destination,
+        message: PendingMessage,
+    ) {
+        self.get_endpoint_mut(id).defer_send(now, destination, message);
     }
 
     /// Returns a job for the session that has had deferred messages, and no unfinished job, for the longest time.

@@ -144,7 +144,7 @@ impl ArrayWriter {
             self.restart_reads();
             self.scan.restart_ranges();
             self.raise_commit(self.record.start);
-            self.log.restore_parts();
+            self.log.restore_stripes();
         }
     }
 

@@ -10,9 +10,8 @@ use rand_chacha::ChaCha20Rng;
 use smallvec::SmallVec;
 
 use super::log::SectorWrite;
-use crate::gather::{Resolution, encode_resolution};
-use crate::message::Entry;
-use crate::{Content, Plaintext, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Version};
+use crate::message::{Body, Entry};
+use crate::{Content, Message, Plaintext, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Version};
 
 pub(super) struct Encoder {
     pub geometry: Geometry,
@@ -32,11 +31,58 @@ pub struct EncodeJob {
     pub(super) nonce_seed: [u8; 32],
 }
 
-/// The input of [`ArrayWriter::handle_encoded_entry`](super::ArrayWriter::handle_encoded_entry).
-pub struct EncodedEntry {
-    pub(super) version: Version,
-    /// Indexed by slot.
-    pub(super) parts: Vec<Arc<Entry>>,
+/// An entry's stripes, from which each slot's part is computed when it is sent. Clones share them.
+#[derive(Clone)]
+pub struct EncodedEntry(Arc<EntryStripes>);
+
+struct EntryStripes {
+    encoder: Arc<Encoder>,
+    version: Version,
+    spare_slots: SlotSet,
+    /// A discard has no stripe and no header.
+    writes: Vec<(SectorIndex, Option<(VerifiedStripe, EncryptedHeader)>)>,
+    stripe_count: usize,
+}
+
+/// A message that lacks its entries. They are computed by the thread that sends it, so that their buffers never
+/// leave that thread's cache and allocator (`journal/commit-path.md`).
+pub struct PendingMessage {
+    pub(super) head: Message,
+    /// Empty unless `head` is a `Write`.
+    pub(super) entries: SmallVec<[EncodedEntry; 2]>,
+    pub(super) slot: Slot,
+}
+
+impl From<Message> for PendingMessage {
+    fn from(head: Message) -> Self {
+        Self { head, entries: SmallVec::new(), slot: Slot(0) }
+    }
+}
+
+impl PendingMessage {
+    /// Returns the message without its pending entries.
+    pub fn get_head(&self) -> &Message {
+        &self.head
+    }
+
+    pub fn count_pending_sectors(&self) -> usize {
+        self.entries.iter().map(|entry| entry.0.writes.len()).sum()
+    }
+
+    /// Adds the pending entries. It keeps their stripes, whose wipe can wait until the message is sent.
+    pub fn complete_message(&mut self) -> &Message {
+        if let Body::Write(write) = &mut self.head.body
+            && write.entries.is_empty()
+        {
+            write.entries.extend(self.entries.iter().map(|entry| Arc::new(entry.encode_part(self.slot))));
+        }
+        &self.head
+    }
+
+    pub fn into_message(mut self) -> Message {
+        self.complete_message();
+        self.head
+    }
 }
 
 impl EncodeJob {
@@ -45,89 +91,72 @@ impl EncodeJob {
     }
 
     pub fn run(&self) -> EncodedEntry {
-        let Encoder { geometry, ref code, .. } = *self.encoder;
-        let version = self.version;
-        let slots = (0..geometry.slot_count() as u8).map(Slot);
-        let mut batches: SmallVec<[_; 16]> = slots.clone().map(|slot| self.create_batch(slot)).collect();
-        for (sector, stripe, header) in self.encrypt_writes() {
-            let Some(stripe) = stripe else {
-                for batch in &mut batches {
-                    batch.push(SectorShards { sector, version, content: Content::Empty, header: None });
-                }
-                continue;
+        let Encoder { cipher, header_cipher, .. } = &*self.encoder;
+        let mut nonces = ChaCha20Rng::from_seed(self.nonce_seed);
+        let writes = Vec::from_iter(self.writes.iter().map(|(sector, value)| {
+            let id = StripeId { sector: sector.0, version: self.version.0 };
+            let encrypt = |Plaintext { header, body }: &Plaintext| {
+                (cipher.encrypt(id, nonces.random(), header, body), header_cipher.encrypt(id, header))
             };
-            let mut primaries = SmallVec::<[_; 16]>::new();
-            for (slot, batch) in slots.clone().zip(&mut batches) {
-                let has_spare = self.spare_slots.contains(slot);
-                batch.set_header(batch.len(), header.as_ref());
-                let shards = batch.reserve_shards(geometry, sector, version, has_spare);
-                let (primary, spare) = shards.split_at_mut(geometry.shard_bytes());
-                if has_spare {
-                    code.encode_shard(&stripe, geometry.slot_count() + slot.index(), spare);
-                }
-                primaries.push(primary);
-            }
-            code.encode(&stripe, &mut primaries);
-        }
-        let parts = batches.into_iter().map(|shards| Arc::new(Entry { version, shards })).collect();
-        EncodedEntry { version, parts }
+            (*sector, value.as_ref().map(encrypt))
+        }));
+        EncodedEntry(Arc::new(EntryStripes {
+            encoder: Arc::clone(&self.encoder),
+            version: self.version,
+            spare_slots: self.spare_slots,
+            stripe_count: writes.iter().filter(|(_, value)| value.is_some()).count(),
+            writes,
+        }))
+    }
+}
+
+impl EncodedEntry {
+    pub(super) fn get_version(&self) -> Version {
+        self.0.version
     }
 
-    /// Returns the part that [`run`](Self::run) returns for `slot`.
+    /// Returns at least the `estimate_encoded_bytes` of the part of `slot`.
+    pub(super) fn estimate_part_bytes(&self, slot: Slot) -> usize {
+        let header_bytes = self.0.writes.len() * size_of::<EncryptedHeader>();
+        ShardBatch::estimate_bytes(self.0.writes.len(), self.count_shard_bytes(slot) + header_bytes)
+    }
+
+    fn count_shard_bytes(&self, slot: Slot) -> usize {
+        let copy_count = 1 + usize::from(self.0.spare_slots.contains(slot));
+        self.0.stripe_count * copy_count * self.0.encoder.geometry.shard_bytes()
+    }
+
     pub(super) fn encode_part(&self, slot: Slot) -> Entry {
-        let Encoder { geometry, ref code, .. } = *self.encoder;
-        let (version, mut shards) = (self.version, self.create_batch(slot));
-        let stable = if self.spare_slots.contains(slot) { Version(0) } else { version };
-        for (sector, stripe, header) in self.encrypt_writes() {
-            let resolution =
-                stripe.map_or(Resolution::Empty(version), |stripe| Resolution::Decoded(version, stripe));
-            encode_resolution(
-                geometry,
-                code,
-                (slot, stable),
-                (sector, &resolution),
-                header.as_ref(),
-                &mut shards,
-            );
+        let (Encoder { geometry, code, .. }, version) = (&*self.0.encoder, self.0.version);
+        let mut shards = ShardBatch::with_capacity(self.0.writes.len(), self.count_shard_bytes(slot));
+        for (sector, value) in &self.0.writes {
+            let Some((stripe, header)) = value else {
+                shards.push(SectorShards { sector: *sector, version, content: Content::Empty, header: None });
+                continue;
+            };
+            shards.set_header(shards.len(), Some(header));
+            let output =
+                shards.reserve_shards(*geometry, *sector, version, self.0.spare_slots.contains(slot));
+            for (copy_index, shard) in output.chunks_mut(geometry.shard_bytes()).enumerate() {
+                code.encode_shard(stripe, copy_index * geometry.slot_count() + slot.index(), shard);
+            }
         }
         Entry { version, shards }
     }
 
     /// Returns the spares of `slot` without their primaries.
     pub(super) fn encode_spares(&self, slot: Slot) -> Entry {
-        let Encoder { geometry, ref code, .. } = *self.encoder;
-        let (version, mut shards) = (self.version, self.create_batch(slot));
+        let (Encoder { geometry, code, .. }, version) = (&*self.0.encoder, self.0.version);
+        let mut shards = ShardBatch::with_capacity(self.0.writes.len(), self.count_shard_bytes(slot));
         let mut spare = SecretBytes::zeroed(geometry.shard_bytes());
-        for (sector, stripe, _) in self.encrypt_writes() {
-            let content = stripe.map_or(Content::Empty, |stripe| {
-                code.encode_shard(&stripe, geometry.slot_count() + slot.index(), &mut spare);
+        for (sector, value) in &self.0.writes {
+            let content = value.as_ref().map_or(Content::Empty, |(stripe, _)| {
+                code.encode_shard(stripe, geometry.slot_count() + slot.index(), &mut spare);
                 Content::Data { primary: None, spare: Some(&spare) }
             });
-            shards.push(SectorShards { sector, version, content, header: None });
+            shards.push(SectorShards { sector: *sector, version, content, header: None });
         }
         Entry { version, shards }
-    }
-
-    fn create_batch(&self, slot: Slot) -> ShardBatch {
-        let shard_count = self.writes.iter().filter(|(_, value)| value.is_some()).count()
-            * (1 + usize::from(self.spare_slots.contains(slot)));
-        ShardBatch::with_capacity(self.writes.len(), shard_count * self.encoder.geometry.shard_bytes())
-    }
-
-    /// A discard has no stripe and no header.
-    fn encrypt_writes(
-        &self,
-    ) -> impl Iterator<Item = (SectorIndex, Option<VerifiedStripe>, Option<EncryptedHeader>)> {
-        let mut nonces = ChaCha20Rng::from_seed(self.nonce_seed);
-        self.writes.iter().map(move |(sector, value)| {
-            let id = StripeId { sector: sector.0, version: self.version.0 };
-            let encrypt = |Plaintext { header, body }: &Plaintext| {
-                let Encoder { cipher, header_cipher, .. } = &*self.encoder;
-                (cipher.encrypt(id, nonces.random(), header, body), header_cipher.encrypt(id, header))
-            };
-            let (stripe, header) = value.as_ref().map(encrypt).unzip();
-            (*sector, stripe, header)
-        })
     }
 }
 
@@ -152,9 +181,14 @@ mod tests {
             let spare_slots = (0..spare_count).map(Slot).collect();
             let (encoder, writes) = (Arc::clone(&encoder), Arc::clone(&writes));
             let job = EncodeJob { encoder, version: Version(5), writes, spare_slots, nonce_seed: [6; 32] };
-            let parts: Vec<_> = (0..13).map(|slot| Arc::new(job.encode_part(Slot(slot)))).collect();
-            assert_eq!(parts, job.run().parts);
-            assert_ne!(parts, EncodeJob { nonce_seed: [7; 32], ..job }.run().parts);
+            let encode_parts =
+                |job: &EncodeJob| Vec::from_iter((0..13).map(|slot| job.run().encode_part(Slot(slot))));
+            let parts = encode_parts(&job);
+            assert_eq!(parts, encode_parts(&job));
+            for (slot, part) in (0..).map(Slot).zip(&parts) {
+                assert_eq!(job.run().estimate_part_bytes(slot), part.shards.estimate_encoded_bytes());
+            }
+            assert_ne!(parts, encode_parts(&EncodeJob { nonce_seed: [7; 32], ..job }));
         }
     }
 }

@@ -9,8 +9,7 @@ use super::ArrayWriter;
 use super::encoder::{EncodeJob, EncodedEntry};
 use super::link::Link;
 use crate::array_interface::ArrayWrites;
-use crate::message::Entry;
-use crate::{Cap, Plaintext, SectorIndex, Slot, Version};
+use crate::{Cap, Plaintext, SectorIndex, Version};
 
 /// An entry may always start once it has this fraction of the uncommitted writes (`journal/relay.md`).
 const MIN_SIZE_RATIO: usize = 2;
@@ -36,9 +35,9 @@ impl QueuedWrite {
 
 pub(super) struct LogEntry {
     pub source: EncodeJob,
-    /// Indexed by slot. Empty before the entry is encoded, and once every member has been sent its part:
-    /// memory that is reused at once stays in the CPU's cache.
-    parts: Vec<Arc<Entry>>,
+    /// `None` before the entry is encoded, and once every member has been sent its part: memory that is reused at
+    /// once stays in the CPU's cache.
+    encoded: Option<EncodedEntry>,
     /// The share of the window. An empty entry takes one.
     pub weight: usize,
     pub last_write_token: Option<u64>,
@@ -47,8 +46,8 @@ pub(super) struct LogEntry {
 }
 
 impl LogEntry {
-    pub fn get_part(&self, slot: Slot) -> Arc<Entry> {
-        self.parts.get(slot.index()).cloned().unwrap_or_else(|| Arc::new(self.source.encode_part(slot)))
+    pub fn get_or_encode(&self) -> EncodedEntry {
+        self.encoded.clone().unwrap_or_else(|| self.source.run())
     }
 }
 
@@ -64,7 +63,7 @@ pub(super) struct Log {
     pub assigned: Version,
     pub commit: Version,
     pub stable: Version,
-    /// The parts through this version have been dropped.
+    /// The stripes through this version have been dropped.
     released: Version,
     pub uncommitted_weight: usize,
     pub committed_weight: usize,
@@ -94,32 +93,30 @@ impl Log {
         entries.take_while(move |entry| entry.source.version <= last)
     }
 
-    pub fn add_encoded_entry(&mut self, EncodedEntry { version, parts }: EncodedEntry) {
-        let index = version.0.checked_sub(self.assigned.next().0);
+    pub fn add_encoded_entry(&mut self, encoded: EncodedEntry) {
+        let index = encoded.get_version().0.checked_sub(self.assigned.next().0);
         // A fenced writer has dropped its log.
         let Some(entry) = index.and_then(|index| self.encoding.get_mut(index as usize)) else { return };
-        entry.parts = parts;
-        while let Some(entry) = self.encoding.pop_front_if(|entry| !entry.parts.is_empty()) {
+        entry.encoded = Some(encoded);
+        while let Some(entry) = self.encoding.pop_front_if(|entry| entry.encoded.is_some()) {
             self.tail.push_back(entry);
             self.assigned = self.assigned.next();
         }
     }
 
-    pub fn release_parts(&mut self, sent_to_all: Version) {
+    pub fn release_stripes(&mut self, sent_to_all: Version) {
         while self.released < sent_to_all.min(self.assigned) {
             self.released = self.released.next();
             if let Some(index) = self.find_index(self.released) {
-                self.tail[index].parts = Vec::new();
+                self.tail[index].encoded = None;
             }
         }
     }
 
     /// Encodes the uncommitted entries again, once for all members instead of once for each.
-    pub fn restore_parts(&mut self) {
+    pub fn restore_stripes(&mut self) {
         let uncommitted = self.tail.iter_mut().rev().take_while(|entry| entry.source.version > self.commit);
-        for entry in uncommitted.filter(|entry| entry.parts.is_empty()) {
-            entry.parts = entry.source.run().parts;
-        }
+        uncommitted.for_each(|entry| entry.encoded = Some(entry.get_or_encode()));
         self.released = self.released.min(self.commit);
     }
 
@@ -218,7 +215,7 @@ impl ArrayWriter {
         };
         self.log.encoding.push_back(LogEntry {
             source: job.clone(),
-            parts: Vec::new(),
+            encoded: None,
             weight,
             last_write_token,
             stamp: self.last_stamp + 1,

@@ -27,7 +27,7 @@ use rand_chacha::ChaCha20Rng;
 
 pub(crate) use self::config::DEFAULT_TAIL_LIMIT;
 pub use self::config::WriterConfig;
-pub use self::encoder::{EncodeJob, EncodedEntry};
+pub use self::encoder::{EncodeJob, EncodedEntry, PendingMessage};
 pub use self::label_scan::LabelJob;
 use crate::backoff::find_earliest;
 use crate::message::Body;
@@ -90,7 +90,7 @@ pub struct ArrayWriter {
     last_stamp: u64,
     /// When a link next needs a message, as the last flush computed it.
     send_deadline: Option<Timestamp>,
-    outbox: VecDeque<Transmit>,
+    outbox: VecDeque<(Destination, PendingMessage)>,
     events: VecDeque<ArrayEvent>,
 }
 
@@ -147,7 +147,10 @@ impl ArrayWriter {
 
     /// Returns what `slot` would be sent of the entry `version`, while the tail has it. The simulator uses it.
     pub fn get_entry_part(&self, version: Version, slot: Slot) -> Option<Arc<crate::message::Entry>> {
-        self.log.iter_range(version, version).next().map(|entry| entry.get_part(slot))
+        self.log
+            .iter_range(version, version)
+            .next()
+            .map(|entry| Arc::new(entry.get_or_encode().encode_part(slot)))
     }
 
     pub fn commit(&self) -> Version {
@@ -198,7 +201,9 @@ impl ArrayWriter {
                 for (sector, value) in &writes {
                     assert!(sector.0 < self.sector_count, "sector {sector} is out of range");
                     assert!(
-                        value.as_ref().is_none_or(|value| value.body.len() == self.geometry.body_bytes())
+                        value
+                            .as_ref()
+                            .is_none_or(|value| value.body.get_length() == self.geometry.body_bytes())
                     );
                 }
                 self.log.queue.push_back(log::QueuedWrite { token: log::Token::Write(token), writes });
@@ -363,6 +368,12 @@ impl ArrayWriter {
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        let (destination, message) = self.poll_pending_message()?;
+        Some(Transmit { destination, message: message.into_message() })
+    }
+
+    /// Like [`poll_transmit`](Self::poll_transmit), but leaves the erasure coding to the caller.
+    pub fn poll_pending_message(&mut self) -> Option<(Destination, PendingMessage)> {
         self.outbox.pop_front()
     }
 
@@ -381,8 +392,7 @@ impl ArrayWriter {
     }
 
     fn send(&mut self, destination: Destination, body: Body) {
-        self.outbox
-            .push_back(Transmit { destination, message: Message { segment: self.record.segment, body } });
+        self.outbox.push_back((destination, Message { segment: self.record.segment, body }.into()));
     }
 
     fn send_to_slot(&mut self, slot: Slot, body: Body) {

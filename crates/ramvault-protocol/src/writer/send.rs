@@ -4,11 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::ArrayWriter;
+use smallvec::SmallVec;
+
 use super::link::Link;
+use super::log::LogEntry;
+use super::{ArrayWriter, EncodedEntry, PendingMessage};
 use crate::backoff::{compute_backoff, find_earliest, is_due};
 use crate::message::{Body, Entry, Write};
-use crate::{Cap, Destination, Slot, SlotSet, Timestamp, Version};
+use crate::{Cap, Destination, Message, Slot, SlotSet, Timestamp, Version};
 
 impl ArrayWriter {
     pub(super) fn send_writes(&mut self) {
@@ -24,7 +27,7 @@ impl ArrayWriter {
         }
         let recipients = self.iter_links().filter(|(_, link)| !self.is_stalled(link));
         let sent_to_all = recipients.map(|(_, link)| link.tally.sent_through).min().unwrap_or_default();
-        self.log.release_parts(sent_to_all);
+        self.log.release_stripes(sent_to_all);
     }
 
     fn is_stalled(&self, link: &Link) -> bool {
@@ -100,10 +103,10 @@ impl ArrayWriter {
             // It will ask for what it missed, at its own pace.
             let tally = &mut self.links[slot.index()].tally;
             tally.sent_through = tally.sent_through.max(self.log.commit);
-            self.send_message(slot, Vec::new());
+            self.send_message(slot, Vec::new(), SmallVec::new());
         } else if link.tally.is_sealed {
             // Entries would only queue ahead of their own resend (`journal/join-seal.md`).
-            self.send_message(slot, Vec::new());
+            self.send_message(slot, Vec::new(), SmallVec::new());
         } else {
             if let Some((first, last)) = self.find_resend_range(link) {
                 self.send_entries(slot, first, last);
@@ -129,45 +132,57 @@ impl ArrayWriter {
 
     /// Sends one message with spares that `slot` lacks, if it lacks any. The rest follow its acknowledgment.
     fn send_spares(&mut self, slot: Slot) {
-        let parts = self.iter_missing_spares(slot).map(|entry| Arc::new(entry.source.encode_spares(slot)));
-        let entries = self.fill_message(parts);
+        let parts =
+            self.iter_missing_spares(slot).map(|entry| Arc::new(entry.get_or_encode().encode_spares(slot)));
+        let entries = Vec::from_iter(self.fill_message(parts, |part| part.shards.estimate_encoded_bytes()));
         if !entries.is_empty() {
-            self.links[slot.index()].tally.spare_stamp = self.send_message(slot, entries);
+            self.links[slot.index()].tally.spare_stamp = self.send_message(slot, entries, SmallVec::new());
         }
     }
 
     /// Sends one message with the entries from `first` through at most `last`. Returns the version before
     /// the first that it left out.
     fn send_entries(&mut self, slot: Slot, first: Version, last: Version) -> Version {
-        let entries = self.fill_message(self.log.iter_range(first, last).map(|entry| entry.get_part(slot)));
-        let end = entries.last().map_or(first.previous(), |entry| entry.version);
-        self.send_message(slot, entries);
+        let entries = self.log.iter_range(first, last).map(LogEntry::get_or_encode);
+        let entries = self.fill_message(entries, |entry| entry.estimate_part_bytes(slot));
+        let end = entries.last().map_or(first.previous(), EncodedEntry::get_version);
+        self.send_message(slot, Vec::new(), entries);
         end
     }
 
-    fn fill_message(&self, mut parts: impl Iterator<Item = Arc<Entry>>) -> Vec<Arc<Entry>> {
-        let (mut entries, mut byte_count) = (Vec::new(), 0);
+    fn fill_message<T>(
+        &self,
+        mut parts: impl Iterator<Item = T>,
+        count_bytes: impl Fn(&T) -> usize,
+    ) -> SmallVec<[T; 2]> {
+        let (mut entries, mut byte_count) = (SmallVec::new(), 0);
         while !Cap::WriteBytes.mark_if(byte_count >= self.config.limits.message_bytes)
             && let Some(part) = parts.next()
         {
-            byte_count += part.shards.estimate_encoded_bytes();
+            byte_count += count_bytes(&part);
             entries.push(part);
         }
         entries
     }
 
-    /// Returns the message's stamp.
-    fn send_message(&mut self, slot: Slot, entries: Vec<Arc<Entry>>) -> u64 {
+    /// Returns the message's stamp. At most one of `spares` and `entries` has items.
+    fn send_message(
+        &mut self,
+        slot: Slot,
+        spares: Vec<Arc<Entry>>,
+        entries: SmallVec<[EncodedEntry; 2]>,
+    ) -> u64 {
         let stamp = self.create_stamp();
         let tally = &mut self.links[slot.index()].tally;
-        tally.sent_through =
-            entries.last().map_or(tally.sent_through, |entry| entry.version.max(tally.sent_through));
+        let last = entries.last().map(EncodedEntry::get_version).or(spares.last().map(|entry| entry.version));
+        tally.sent_through = tally.sent_through.max(last.unwrap_or_default());
         let (commit, stable, sent_through) = (self.log.commit, self.log.stable, tally.sent_through);
         (tally.sent_stamp, tally.sent_commit, tally.sent_stable) = (stamp, commit, stable);
-        self.send_to_slot(
-            slot,
-            Body::Write(Write { stamp, commit, stable, sent_through, entries, is_version_5: false }),
-        );
+        if let Some(destination) = self.record.get_destination(slot) {
+            let write = Write { stamp, commit, stable, sent_through, entries: spares, is_version_5: false };
+            let head = Message { segment: self.record.segment, body: Body::Write(write) };
+            self.outbox.push_back((destination, PendingMessage { head, entries, slot }));
+        }
         stamp
     }
 }

@@ -1,9 +1,9 @@
 //! Lends a link's sending half to another thread, which encodes, encrypts and writes its messages.
 
 use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use ramvault_protocol::message::Body;
-use ramvault_protocol::{Message, Timestamp};
+use ramvault_protocol::{PendingMessage, Timestamp};
 
 use super::Links;
 use crate::record::{ChannelId, Header};
@@ -12,11 +12,25 @@ use crate::sender::SendHalf;
 /// Messages are dropped while this many for each of a link's channels wait for its sending half.
 const MAX_DEFERRED_MESSAGES: usize = 256;
 
+type Messages = Vec<(Header, PendingMessage)>;
+
+/// The messages of a link's job until it starts, and otherwise `None`.
+#[derive(Clone, Default)]
+struct JobMessages(Arc<Mutex<Option<Messages>>>);
+
+impl JobMessages {
+    fn lock(&self) -> MutexGuard<'_, Option<Messages>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Deferred {
-    messages: Vec<(Header, Message)>,
+    /// For the next job.
+    messages: Messages,
+    job_messages: JobMessages,
     /// The last job's empty vector.
-    spare: Vec<(Header, Message)>,
+    spare: Messages,
     /// Whether a `SendJob` holds the link's sending half.
     is_lent: bool,
     /// Whether a channel has closed since then.
@@ -30,17 +44,22 @@ impl Deferred {
     }
 
     pub(super) fn discard_channel(&mut self, channel: ChannelId) {
-        self.messages.retain(|(header, _)| header.sender != channel);
+        for messages in self.job_messages.lock().iter_mut().chain([&mut self.messages]) {
+            messages.retain(|(header, _)| header.sender != channel);
+        }
         self.has_closed_channel |= self.is_lent;
     }
 }
 
 /// The deferred messages of one session. Call [`run`](Self::run) on any thread, then pass it to
 /// [`Transport::finish_send_job`](crate::Transport::finish_send_job). The session sends nothing else in between.
+/// Later messages join the job until it starts, so waiting in a queue does not cost them another write.
 pub struct SendJob {
     link_index: usize,
     sender: SendHalf,
-    messages: Vec<(Header, Message)>,
+    messages: JobMessages,
+    /// The vector of `messages` after the run.
+    spare: Messages,
     dropped_count: u64,
     result: io::Result<()>,
 }
@@ -48,32 +67,36 @@ pub struct SendJob {
 impl SendJob {
     /// Returns how many sectors the messages write, which is a measure of the job's cost.
     pub fn count_sectors(&self) -> usize {
-        let count_message = |(_, message): &(_, Message)| match &message.body {
-            Body::Write(write) => write.entries.iter().map(|entry| entry.shards.len()).sum(),
-            _ => 0,
-        };
-        self.messages.iter().map(count_message).sum()
+        self.messages.lock().iter().flatten().map(|(_, message)| message.count_pending_sectors()).sum()
     }
 
     /// Encrypts the messages and writes them.
     pub fn run(&mut self) {
-        for (header, message) in &self.messages {
-            self.dropped_count += u64::from(!self.sender.queue_message(*header, message));
+        let mut messages = self.messages.lock().take().unwrap_or_default();
+        for (header, message) in &mut messages {
+            self.dropped_count += u64::from(!self.sender.queue_message(*header, message.complete_message()));
         }
         self.result = self.sender.write_queued();
-        // After the write, because freeing the last copy of an entry takes time.
-        self.messages.clear();
+        // After the write, because wiping the last copy of an entry takes time.
+        messages.clear();
+        self.spare = messages;
     }
 }
 
 impl Links {
-    pub(super) fn push_deferred(&mut self, index: usize, header: Header, message: Message) -> bool {
+    pub(super) fn push_deferred(&mut self, index: usize, header: Header, message: PendingMessage) -> bool {
         let link = self.get_link(index);
         let was_active = link.deferred.is_active();
-        if link.deferred.messages.len() >= MAX_DEFERRED_MESSAGES * link.channels.len().max(1) {
+        let message_limit = MAX_DEFERRED_MESSAGES * link.channels.len().max(1);
+        // A message must not overtake an earlier one, or the control record that opens its channel.
+        let may_join_job = link.deferred.messages.is_empty() && !link.sender.has_backlog();
+        let mut job_messages = link.deferred.job_messages.lock();
+        let messages = job_messages.as_mut().filter(|_| may_join_job).unwrap_or(&mut link.deferred.messages);
+        if messages.len() >= message_limit {
             return false;
         }
-        link.deferred.messages.push((header, message));
+        messages.push((header, message));
+        drop(job_messages);
         if !was_active {
             self.pending_jobs.push_back(index);
         }
@@ -89,8 +112,15 @@ impl Links {
             if !deferred.is_lent && !deferred.messages.is_empty() {
                 deferred.is_lent = true;
                 let messages = std::mem::replace(&mut deferred.messages, std::mem::take(&mut deferred.spare));
-                let sender = link.sender.lend();
-                return Some(SendJob { link_index, sender, messages, dropped_count: 0, result: Ok(()) });
+                *deferred.job_messages.lock() = Some(messages);
+                return Some(SendJob {
+                    link_index,
+                    sender: link.sender.lend(),
+                    messages: deferred.job_messages.clone(),
+                    spare: Vec::new(),
+                    dropped_count: 0,
+                    result: Ok(()),
+                });
             }
         }
     }
@@ -103,8 +133,9 @@ impl Links {
             job.sender.retain_channels(|channel| self.channels.get(channel).is_some());
         }
         link.sender.restore(job.sender);
-        job.messages.clear();
-        (link.deferred.is_lent, link.deferred.spare) = (false, job.messages);
+        // A job that has not run loses its messages.
+        *job.messages.lock() = None;
+        (link.deferred.is_lent, link.deferred.spare) = (false, job.spare);
         if link.deferred.is_active() {
             self.pending_jobs.push_back(job.link_index);
         }

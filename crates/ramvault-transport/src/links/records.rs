@@ -1,7 +1,7 @@
 //! Sends and receives the records of open channels.
 
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{Message, NodeKey, Timestamp, Version};
+use ramvault_protocol::{Message, NodeKey, PendingMessage, Timestamp, Version};
 use serde::Serialize;
 
 use super::channels::{Channel, ChannelState};
@@ -53,7 +53,7 @@ impl Links {
         let Some((index, header)) = self.start_message(now, id, message) else { return false };
         let link = self.get_link(index);
         if link.deferred.is_active() {
-            return self.push_deferred(index, header, message.clone());
+            return self.push_deferred(index, header, message.clone().into());
         }
         let is_queued = link.sender.queue_message(header, message);
         self.schedule_write(index);
@@ -61,8 +61,8 @@ impl Links {
     }
 
     /// Like `send_message`, but leaves the work to a job.
-    pub(crate) fn defer_message(&mut self, now: Timestamp, id: ChannelId, message: Message) -> bool {
-        let Some((index, header)) = self.start_message(now, id, &message) else { return false };
+    pub(crate) fn defer_message(&mut self, now: Timestamp, id: ChannelId, message: PendingMessage) -> bool {
+        let Some((index, header)) = self.start_message(now, id, message.get_head()) else { return false };
         self.push_deferred(index, header, message)
     }
 

@@ -25,7 +25,7 @@ use ramvault_protocol::message::Body;
 use ramvault_protocol::{Destination, Message, Segment, Slot, Transmit};
 use ramvault_transport::{Address, Refusal, SendJob};
 
-use crate::network::{Network, SLOT_COUNT, bind_loopback, bind_unix_socket};
+use crate::network::{Network, SLOT_COUNT, bind_loopback, bind_unix_socket, create_transmit};
 use crate::proxy::Proxy;
 
 fn count_handshakes(network: &mut Network, index: usize) -> u64 {
@@ -435,7 +435,7 @@ fn send_jobs_keep_the_order_and_survive_a_closed_link() {
     let jobs = take_jobs(&mut network);
     assert_eq!(jobs.len(), 2);
 
-    // While its link is lent, a message waits for the next job.
+    // While its link is lent, a message gets no job of its own.
     assert!(network.send_message(client, Destination::Address(Slot(1)), 1, 0));
     assert!(take_jobs(&mut network).is_empty());
     network.kill_node(2);
@@ -445,6 +445,27 @@ fn send_jobs_keep_the_order_and_survive_a_closed_link() {
     finish_jobs(&mut network, jobs);
     network.deliver_message(client, Destination::Address(Slot(1)), 1, 2);
     assert_eq!(network.get_node(1).received[..3], [0, 1, 2].map(|id| (client_key, id)));
+}
+
+#[test]
+fn a_message_joins_a_send_job_until_the_job_starts() {
+    let mut network = Network::start();
+    let client = network.connect_client();
+    let (now, destination) = (network.get_time(), Destination::Address(Slot(0)));
+    let node = network.get_node(client);
+    let client_key = node.key;
+    node.defer_send(now, create_transmit(destination, 0, 0));
+    let mut job = node.transport.take_send_job().unwrap();
+    node.defer_send(now, create_transmit(destination, 1, 0));
+    job.run();
+    node.defer_send(now, create_transmit(destination, 2, 0));
+    network.wait_until(|network| network.get_node(0).received.len() == 2);
+
+    let transport = &mut network.get_node(client).transport;
+    transport.finish_send_job(now, job);
+    transport.take_send_job().expect("message 2 needs another job").run();
+    network.wait_until(|network| network.get_node(0).received.len() == 3);
+    assert_eq!(network.get_node(0).received, [0, 1, 2].map(|id| (client_key, id)));
 }
 
 #[test]

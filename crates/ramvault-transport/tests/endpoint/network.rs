@@ -39,7 +39,7 @@ impl Node {
     }
 
     pub fn defer_send(&mut self, now: Timestamp, transmit: Transmit) {
-        self.transport.defer_send(now, self.id, transmit);
+        self.transport.defer_send(now, self.id, transmit.destination, transmit.message.into());
     }
 }
 

@@ -125,8 +125,8 @@ impl ArrayConnection {
         reports: &mut Reports,
     ) {
         self.writer.flush_with_encoder(now, |job| dispatcher.encode_entry(job));
-        while let Some(transmit) = self.writer.poll_transmit() {
-            transport.defer_send(now, self.endpoint, transmit);
+        while let Some((destination, message)) = self.writer.poll_pending_message() {
+            transport.defer_send(now, self.endpoint, destination, message);
         }
         self.finish_send(reports);
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ramvault_protocol::{EncodeJob, EncodedEntry, Timestamp};
-use ramvault_transport::Transport;
+use ramvault_transport::{SendJob, Transport};
 
 use super::mailbox::WakeFunction;
 use super::senders::{Job, SenderPool};
@@ -24,9 +24,9 @@ const STALL_TIMEOUT: Duration = Duration::from_micros(100);
 pub(super) struct Dispatcher {
     /// `None` without sender threads.
     pub senders: Option<SenderPool>,
-    /// The `Job::SmallSend`s that have not returned.
+    /// The small jobs that have not returned.
     small_job_count: usize,
-    /// From this time the volume thread writes by itself, while `small_job_count` is at its limit.
+    /// From this time the volume thread runs queued small jobs by itself.
     stall_time: Timestamp,
     /// When `start_sends` must run again, unless a job returns first.
     pub deadline: Option<Timestamp>,
@@ -44,35 +44,43 @@ impl Dispatcher {
         }
     }
 
-    /// Passes on the waiting sessions in turn, and writes to at most one on this thread.
-    ///
-    /// A job has only the messages that exist when it is taken. So just one small job waits for a sender, and a new
-    /// entry still joins the next write of every other session.
+    /// Passes on every waiting session, and writes to at most one on this thread.
     pub fn start_sends(&mut self, now: Timestamp, transport: &mut Transport) {
-        let polling_count = self.senders.as_ref().map_or(0, SenderPool::get_polling_count);
-        let small_job_limit = if polling_count == 0 { 0 } else { polling_count + 1 };
-        self.deadline = loop {
-            let is_at_limit = self.small_job_count >= small_job_limit;
-            if is_at_limit && now < self.stall_time {
-                break Some(self.stall_time);
+        let own_job = self.submit_sends(now, transport).or_else(|| self.take_stalled_job(now));
+        self.deadline = match own_job {
+            Some(mut job) => {
+                job.run();
+                transport.finish_send_job(now, job);
+                Some(now)
             }
-            let Some(mut job) = transport.take_send_job() else { break None };
+            None => (self.small_job_count > 0 && now < self.stall_time).then_some(self.stall_time),
+        };
+    }
+
+    /// Stops at the first job that no sender thread takes, and returns it.
+    fn submit_sends(&mut self, now: Timestamp, transport: &mut Transport) -> Option<SendJob> {
+        loop {
+            let job = transport.take_send_job()?;
             match &self.senders {
                 Some(senders) if job.count_sectors() >= MIN_LARGE_SEND_SECTORS => {
                     senders.submit_job(Job::Send(job))
                 }
-                Some(senders) if !is_at_limit => {
+                Some(senders) if senders.get_polling_count() > 0 => {
+                    if self.small_job_count == 0 {
+                        self.stall_time = now + STALL_TIMEOUT;
+                    }
                     self.small_job_count += 1;
-                    self.stall_time = now + STALL_TIMEOUT;
-                    senders.submit_job(Job::SmallSend(job));
+                    senders.submit_small_job(job);
                 }
-                _ => {
-                    job.run();
-                    transport.finish_send_job(now, job);
-                    break Some(now);
-                }
+                _ => return Some(job),
             }
-        };
+        }
+    }
+
+    fn take_stalled_job(&mut self, now: Timestamp) -> Option<SendJob> {
+        let job = self.senders.as_ref().filter(|_| now >= self.stall_time)?.take_small_job()?;
+        self.small_job_count -= 1;
+        Some(job)
     }
 
     /// A wakeup costs as much as five updates, so the volume thread leaves it to a polling sender.
@@ -85,7 +93,8 @@ impl Dispatcher {
         }
     }
 
-    pub fn record_finished_small_job(&mut self) {
+    pub fn record_finished_small_job(&mut self, now: Timestamp) {
+        self.stall_time = now + STALL_TIMEOUT;
         self.small_job_count -= 1;
     }
 }

@@ -47,7 +47,8 @@ pub(super) struct Network {
     batches: HomeBatches,
     batch_deadline: Timestamp,
     dispatcher: Dispatcher,
-    threads: Vec<JoinHandle<()>>,
+    home_threads: Vec<JoinHandle<()>>,
+    sender_threads: Vec<JoinHandle<()>>,
     thread_cpus: Vec<usize>,
     output_sender: Arc<mailbox::Sender<ThreadOutput>>,
     outputs: mailbox::Receiver<ThreadOutput>,
@@ -65,7 +66,8 @@ impl Network {
             batches: HomeBatches::new(home_count),
             batch_deadline: Timestamp::MAX,
             dispatcher: Dispatcher::default(),
-            threads: Vec::new(),
+            home_threads: Vec::new(),
+            sender_threads: Vec::new(),
             thread_cpus,
             output_sender: Arc::new(output_sender),
             outputs,
@@ -80,7 +82,9 @@ impl Network {
         let (sender, inputs) = create_mailbox(Arc::clone(&group.wake));
         self.homes.push(HomeHandle { inputs: sender, queued_commands: Vec::new() });
         let (outputs, clock_origin) = (Arc::clone(&self.output_sender), self.clock_origin);
-        self.start_thread(name, move || HomeThread { group, inputs, outputs, clock_origin }.run())
+        let run = move || HomeThread { group, inputs, outputs, clock_origin }.run();
+        self.home_threads.push(self.start_thread(name, run)?);
+        Ok(())
     }
 
     pub fn start_sender_threads(&mut self, thread_count: usize, polling_count: usize) -> io::Result<()> {
@@ -89,19 +93,19 @@ impl Network {
             let outputs = Arc::clone(&self.output_sender);
             // The send fails only while the volume stops.
             let run = senders.add_thread(move |job| drop(outputs.send(ThreadOutput::Job(job))));
-            self.start_thread(format!("ramvault-send{index}"), run)
+            self.sender_threads.push(self.start_thread(format!("ramvault-send{index}"), run)?);
+            Ok(())
         })
     }
 
-    fn start_thread(&mut self, name: String, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    fn start_thread(&self, name: String, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
         let (cpus, outputs) = (self.thread_cpus.clone(), Arc::clone(&self.output_sender));
-        self.threads.push(thread::Builder::new().name(name).spawn(move || {
+        thread::Builder::new().name(name).spawn(move || {
             set_thread_cpus(&cpus);
             if let Err(panic) = catch_unwind(AssertUnwindSafe(run)) {
                 let _ = outputs.send(ThreadOutput::Panic(panic));
             }
-        })?);
-        Ok(())
+        })
     }
 }
 
@@ -124,7 +128,7 @@ impl Arrays for Network {
                 }
                 ThreadOutput::Job(FinishedJob::Send(job)) => self.group.transport.finish_send_job(now, job),
                 ThreadOutput::Job(FinishedJob::SmallSend(job)) => {
-                    self.dispatcher.record_finished_small_job();
+                    self.dispatcher.record_finished_small_job(now);
                     self.group.transport.finish_send_job(now, job);
                 }
                 ThreadOutput::Job(FinishedJob::Deliver) => reports.finished_delivery_count += 1,
@@ -167,9 +171,16 @@ impl Arrays for Network {
         None
     }
 
-    fn stop(self, now: Timestamp) {
+    fn stop(mut self, now: Timestamp) {
         drop((self.homes, self.dispatcher));
+        // A session sends nothing, not even the detach notice, until its job has returned.
+        self.sender_threads.into_iter().for_each(|thread| drop(thread.join()));
+        for output in self.outputs.close() {
+            if let ThreadOutput::Job(FinishedJob::Send(job) | FinishedJob::SmallSend(job)) = output {
+                self.group.transport.finish_send_job(now, job);
+            }
+        }
         self.group.stop(now);
-        self.threads.into_iter().for_each(|thread| drop(thread.join()));
+        self.home_threads.into_iter().for_each(|thread| drop(thread.join()));
     }
 }

@@ -73,6 +73,8 @@ enum Signal {
 struct JobQueue {
     /// At most the entries of the writer's window, one job for each session and home thread, and `MAX_OPEN_JOBS` deliveries.
     jobs: (Sender<Job>, Receiver<Job>),
+    /// At most one for each session. They run last, because a later run also carries later messages.
+    small_jobs: (Sender<SendJob>, Receiver<SendJob>),
     /// Sleeping threads wait here and not on `jobs`, so a job that a polling thread takes wakes no other.
     signals: (Sender<Signal>, Receiver<Signal>),
     /// Includes one thread for each `Signal::Wake` in `signals`.
@@ -91,6 +93,7 @@ impl SenderPool {
     pub fn new(polling_count: usize) -> Self {
         let queue = JobQueue {
             jobs: crossbeam_channel::unbounded(),
+            small_jobs: crossbeam_channel::unbounded(),
             signals: crossbeam_channel::unbounded(),
             available_count: AtomicUsize::new(0),
             polling_count,
@@ -106,7 +109,7 @@ impl SenderPool {
             while let Ok(Signal::Wake) = queue.signals.1.recv() {
                 queue.run_jobs(&finish_job);
             }
-            queue.jobs.1.try_iter().for_each(|job| finish_job(job.run()));
+            std::iter::from_fn(|| queue.take_job()).for_each(|job| finish_job(job.run()));
         }
     }
 
@@ -123,6 +126,16 @@ impl SenderPool {
         self.queue.jobs.0.send(job).expect("the queue holds its own receiver");
         self.queue.wake_thread_if_needed();
     }
+
+    pub fn submit_small_job(&self, job: SendJob) {
+        self.queue.small_jobs.0.send(job).expect("the queue holds its own receiver");
+        self.queue.wake_thread_if_needed();
+    }
+
+    /// Takes back the oldest small job that has not started.
+    pub fn take_small_job(&self) -> Option<SendJob> {
+        self.queue.small_jobs.1.try_recv().ok()
+    }
 }
 
 impl Drop for SenderPool {
@@ -136,14 +149,19 @@ impl JobQueue {
         self.signals.0.send(signal).expect("the queue holds its own receiver");
     }
 
+    fn take_job(&self) -> Option<Job> {
+        self.jobs.1.try_recv().or_else(|_| self.small_jobs.1.try_recv().map(Job::SmallSend)).ok()
+    }
+
     fn get_available_limit(&self) -> usize {
         self.polling_count.max(1)
     }
 
     /// Call it after each new job and each decrement of `available_count`. Of two that race, one sees the other.
     fn wake_thread_if_needed(&self) {
+        let count_jobs = || self.jobs.1.len() + self.small_jobs.1.len();
         let add_thread =
-            |count| (count < self.get_available_limit() && count < self.jobs.1.len()).then(|| count + 1);
+            |count| (count < self.get_available_limit() && count < count_jobs()).then(|| count + 1);
         if self.available_count.fetch_update(SeqCst, SeqCst, add_thread).is_ok() {
             self.send_signal(Signal::Wake);
         }
@@ -154,7 +172,7 @@ impl JobQueue {
         let polling_duration = if self.polling_count == 0 { Duration::ZERO } else { POLLING_DURATION };
         let (mut job_time, mut large_job_time) = (Instant::now(), Instant::now());
         loop {
-            let job = self.jobs.1.try_recv().ok();
+            let job = self.take_job();
             let is_idle = job.is_none();
             match job {
                 Some(job @ (Job::SmallSend(_) | Job::Wake(_))) => {
