@@ -9,7 +9,21 @@ use ramvault_codec::SecretBytes;
 pub enum BodyBytes {
     Heap(SecretBytes),
     /// Memory of the driver, whose `Drop` must wipe it.
-    Pooled(Box<dyn AsRef<[u8]> + Send + Sync + std::panic::RefUnwindSafe + std::panic::UnwindSafe>),
+    Pooled {
+        bytes: Box<dyn AsRef<[u8]> + Send + Sync + std::panic::RefUnwindSafe + std::panic::UnwindSafe>,
+        /// The length of `bytes`.
+        length: usize,
+    },
+}
+
+impl BodyBytes {
+    /// Unlike `len`, it follows no pointer, each of which is a cache miss.
+    pub fn get_length(&self) -> usize {
+        match self {
+            Self::Heap(bytes) => bytes.len(),
+            Self::Pooled { length, .. } => *length,
+        }
+    }
 }
 
 impl From<SecretBytes> for BodyBytes {
@@ -31,7 +45,7 @@ impl Deref for BodyBytes {
     fn deref(&self) -> &[u8] {
         match self {
             Self::Heap(bytes) => bytes,
-            Self::Pooled(bytes) => (**bytes).as_ref(),
+            Self::Pooled { bytes, .. } => (**bytes).as_ref(),
         }
     }
 }

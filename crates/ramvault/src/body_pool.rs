@@ -166,7 +166,8 @@ impl BodyPool {
             return Arc::new(bytes.into());
         };
         slot.get_bytes_mut()[..data.len()].copy_from_slice(data);
-        Arc::new(BodyBytes::Pooled(Box::new(PooledBody { slot: Some(slot), pool: self })))
+        let bytes = Box::new(PooledBody { slot: Some(slot), pool: self });
+        Arc::new(BodyBytes::Pooled { bytes, length: SECTOR_BYTES })
     }
 
     /// It does not touch the slot, so no page fault holds the lock.

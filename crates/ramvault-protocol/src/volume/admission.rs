@@ -247,7 +247,7 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn check_body(&self, body: &Body) -> Result<(), InvalidArgument> {
-        let (expected, actual) = (self.layout.body_bytes(), body.len());
+        let (expected, actual) = (self.layout.body_bytes(), body.get_length());
         if actual == expected { Ok(()) } else { Err(InvalidArgument::BodyLength { expected, actual }) }
     }
 

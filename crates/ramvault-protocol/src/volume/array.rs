@@ -199,9 +199,8 @@ impl<C> VolumeState<C> {
                 CommitSample { latency: self.now - oldest.send_time, open_count: oldest.open_count };
         }
         self.arrays[array].commits.advance_to(token, &mut self.scheduler);
-        for write in self.arrays[array].open_writes.iter().take_while(|write| write.token <= token) {
-            self.prefetch_write_back_position(write.entry);
-        }
+        let writes = self.arrays[array].open_writes.iter().take_while(|write| write.token <= token);
+        self.prefetch_write_back_positions(writes.map(|write| write.entry));
         let mut releases = ArrayWrites::new();
         while let Some(write) = self.arrays[array].open_writes.pop_front_if(|write| write.token <= token) {
             match write.kind {

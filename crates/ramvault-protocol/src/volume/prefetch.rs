@@ -40,13 +40,17 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// A hint that update `id` finishes soon.
+    /// A hint that update `id` finishes soon. `prefetch_updates` follows it.
     pub fn prefetch_decision(&self, id: OperationId, decision: &UpdateDecision) {
         if let UpdateDecision::Write(body) = decision {
             prefetch_body(body);
         }
-        if self.scheduler.is_open(id) {
-            self.scheduler.prefetch(id);
+        self.scheduler.prefetch(id);
+    }
+
+    /// A hint that the updates `ids` finish next.
+    pub fn prefetch_updates(&self, ids: impl Iterator<Item = OperationId>) {
+        for id in ids.filter(|&id| self.scheduler.is_open(id)) {
             self.scheduler[id].targets.iter().for_each(|target| self.sectors.prefetch_entry(target.entry));
         }
     }

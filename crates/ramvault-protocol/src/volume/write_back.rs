@@ -51,11 +51,12 @@ impl<C> VolumeState<C> {
             Some(self.arrays[entry.location.home].write_back_queue.insert_item((order, key)));
     }
 
-    pub(super) fn prefetch_write_back_position(&self, key: EntryKey) {
-        let entry = &self.sectors[key];
-        if let Some(position) = &entry.write_back_position {
-            self.arrays[entry.location.home].write_back_queue.prefetch_item(position);
-        }
+    pub(super) fn prefetch_write_back_positions(&self, keys: impl Iterator<Item = EntryKey> + Clone) {
+        let positions = keys.map(|key| &self.sectors[key]).filter_map(|entry| {
+            Some((&self.arrays[entry.location.home].write_back_queue, entry.write_back_position.as_ref()?))
+        });
+        positions.clone().for_each(|(queue, position)| queue.prefetch_item(position));
+        positions.for_each(|(queue, position)| queue.prefetch_neighbors(position));
     }
 
     pub(super) fn dequeue_write_back(&mut self, key: EntryKey) {

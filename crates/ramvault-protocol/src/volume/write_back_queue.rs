@@ -93,6 +93,14 @@ impl WriteBackQueue {
         }
     }
 
+    /// Prefetches what `remove_item` changes. It reads the item, so call `prefetch_item` earlier.
+    pub fn prefetch_neighbors(&self, position: &QueuePosition) {
+        if let QueuePosition::List { node } = *position {
+            let Node { previous, next, .. } = self.nodes[node];
+            previous.into_iter().chain(next).for_each(|neighbor| self.nodes.prefetch(neighbor));
+        }
+    }
+
     fn get_next_link(&mut self, node: Option<u32>) -> &mut Option<u32> {
         node.map_or(&mut self.first_node, |node| &mut self.nodes[node].next)
     }

@@ -54,6 +54,10 @@ impl Input {
         }
     }
 
+    pub fn get_finished_update(&self) -> Option<OperationId> {
+        if let Self::FinishUpdate { id, .. } = self { Some(*id) } else { None }
+    }
+
     pub fn prefetch_state(&self, volume: &VolumeState<Request>) {
         match self {
             Self::Call { call: Call::Operation(Ok(operation), _), .. } => {

@@ -190,8 +190,9 @@ impl Owner {
             let chunk = inputs.as_slice().iter().take(PREFETCH_CHUNK_LENGTH);
             chunk.clone().for_each(|input| input.prefetch_state(&self.volume));
             let sectors: SmallVec<[_; PREFETCH_CHUNK_LENGTH]> =
-                chunk.flat_map(Input::get_sectors).copied().collect();
+                chunk.clone().flat_map(Input::get_sectors).copied().collect();
             self.volume.prefetch_sectors(&sectors);
+            self.volume.prefetch_updates(chunk.filter_map(Input::get_finished_update));
             for input in inputs.by_ref().take(PREFETCH_CHUNK_LENGTH) {
                 match self.volume.is_holding_calls() {
                     false => self.apply_input(now, input),
