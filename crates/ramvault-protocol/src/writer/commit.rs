@@ -103,6 +103,7 @@ impl ArrayWriter {
             let index = self.log.find_index(self.log.commit).expect("the tail holds every uncommitted entry");
             let entry = &self.log.tail[index];
             self.log.uncommitted_weight -= entry.weight;
+            self.log.uncommitted_body_count -= entry.source.count_bodies();
             self.log.committed_weight += entry.weight;
             self.log.unstable_entries.push(self.log.commit, entry.weight, self.get_unstable_weight_limit());
             last_token = entry.last_write_token.or(last_token);

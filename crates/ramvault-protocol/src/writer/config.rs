@@ -20,7 +20,7 @@ pub struct WriterConfig {
     pub min_spare_delay: Duration,
     /// New writes wait, and so share an entry, while this many entries are uncommitted. A full entry never waits.
     /// Reads share a request in the same way. Writes also wait until they are `2 / max_open_entries` of the
-    /// uncommitted ones, or half, which spreads the entries over the round trip.
+    /// uncommitted bodies, or half, which spreads the entries over the round trip.
     pub max_open_entries: usize,
     /// How long a commit waits for another message to carry it to the members.
     pub notice_delay: Duration,

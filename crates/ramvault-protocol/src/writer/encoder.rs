@@ -65,8 +65,8 @@ impl PendingMessage {
         &self.head
     }
 
-    pub fn count_pending_sectors(&self) -> usize {
-        self.entries.iter().map(|entry| entry.0.writes.len()).sum()
+    pub fn count_pending_bodies(&self) -> usize {
+        self.entries.iter().map(|entry| entry.0.stripe_count).sum()
     }
 
     /// Adds the pending entries. It keeps their stripes, whose wipe can wait until the message is sent.
@@ -86,8 +86,9 @@ impl PendingMessage {
 }
 
 impl EncodeJob {
-    pub fn get_sector_count(&self) -> usize {
-        self.writes.len()
+    /// Returns the writes that are no discards, which is a measure of the entry's cost.
+    pub fn count_bodies(&self) -> usize {
+        self.writes.iter().filter(|(_, value)| value.is_some()).count()
     }
 
     pub fn run(&self) -> EncodedEntry {
@@ -104,7 +105,7 @@ impl EncodeJob {
             encoder: Arc::clone(&self.encoder),
             version: self.version,
             spare_slots: self.spare_slots,
-            stripe_count: writes.iter().filter(|(_, value)| value.is_some()).count(),
+            stripe_count: self.count_bodies(),
             writes,
         }))
     }

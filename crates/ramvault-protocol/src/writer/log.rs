@@ -11,7 +11,7 @@ use super::link::Link;
 use crate::array_interface::ArrayWrites;
 use crate::{Cap, Plaintext, SectorIndex, Version};
 
-/// An entry may always start once it has this fraction of the uncommitted writes (`journal/relay.md`).
+/// An entry may always start once it has this fraction of the uncommitted bodies (`journal/relay.md`).
 const MIN_SIZE_RATIO: usize = 2;
 
 pub(super) type SectorWrite = (SectorIndex, Option<Plaintext>);
@@ -66,6 +66,8 @@ pub(super) struct Log {
     /// The stripes through this version have been dropped.
     released: Version,
     pub uncommitted_weight: usize,
+    /// The uncommitted writes that are no discards.
+    pub uncommitted_body_count: usize,
     pub committed_weight: usize,
     pub unstable_entries: super::spares::UnstableEntries,
 }
@@ -153,7 +155,7 @@ impl ArrayWriter {
             let is_full = Cap::EntryWrites.mark_if(self.log.has_queued_weight(entry_writes));
             // A small entry would commit right behind a large one, and the open entries would travel as one.
             let size_ratio = (self.config.max_open_entries / 2).max(MIN_SIZE_RATIO);
-            let is_small = !self.log.has_queued_weight(self.log.uncommitted_weight.div_ceil(size_ratio));
+            let is_small = !self.log.has_queued_weight(self.log.uncommitted_body_count.div_ceil(size_ratio));
             if Cap::WriterWindow.mark_if(!fits_window)
                 || Cap::OpenEntries
                     .mark_if((open_count >= self.config.max_open_entries || is_small) && !is_full)
@@ -221,6 +223,7 @@ impl ArrayWriter {
             stamp: self.last_stamp + 1,
         });
         self.log.uncommitted_weight += weight;
+        self.log.uncommitted_body_count += job.count_bodies();
         job
     }
 }

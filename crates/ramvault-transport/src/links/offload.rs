@@ -65,9 +65,9 @@ pub struct SendJob {
 }
 
 impl SendJob {
-    /// Returns how many sectors the messages write, which is a measure of the job's cost.
-    pub fn count_sectors(&self) -> usize {
-        self.messages.lock().iter().flatten().map(|(_, message)| message.count_pending_sectors()).sum()
+    /// Returns how many sectors the messages write and do not discard, which is a measure of the job's cost.
+    pub fn count_bodies(&self) -> usize {
+        self.messages.lock().iter().flatten().map(|(_, message)| message.count_pending_bodies()).sum()
     }
 
     /// Encrypts the messages and writes them.

@@ -36,7 +36,7 @@ impl Dispatcher {
     /// Returns `None` if a sender thread takes `job`.
     pub fn encode_entry(&self, job: EncodeJob) -> Option<EncodedEntry> {
         match &self.senders {
-            Some(senders) if job.get_sector_count() >= MIN_ENCODE_JOB_SECTORS => {
+            Some(senders) if job.count_bodies() >= MIN_ENCODE_JOB_SECTORS => {
                 senders.submit_job(Job::Encode(job));
                 None
             }
@@ -62,7 +62,7 @@ impl Dispatcher {
         loop {
             let job = transport.take_send_job()?;
             match &self.senders {
-                Some(senders) if job.count_sectors() >= MIN_LARGE_SEND_SECTORS => {
+                Some(senders) if job.count_bodies() >= MIN_LARGE_SEND_SECTORS => {
                     senders.submit_job(Job::Send(job))
                 }
                 Some(senders) if senders.get_polling_count() > 0 => {
