@@ -296,7 +296,8 @@ fn declare_dead_refuses_a_paused_member_on_a_dropped_standby() {
     let domain = &hosts.iter().find(|host| host.name == member.host).unwrap().domain;
     let text = std::fs::read_to_string(&path).unwrap();
     std::fs::write(&path, text.replace(&get_fields(domain), &get_fields(&hosts[0].domain))).unwrap();
-    assert_success(cluster.run(&["assign-standbys"]));
+    // The longer grace period keeps another standby from replacing the paused member.
+    assert_success(cluster.run(&["assign-standbys", "--grace-seconds=3600"]));
     assert!(cluster.wait_for_reports().arrays[0].standbys.iter().all(|standby| standby.host != member.host));
 
     send_signal(member.pid.unwrap(), Signal::STOP);
