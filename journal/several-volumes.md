@@ -41,6 +41,12 @@ The directory links `hosts.toml` and `keys`. With copies, ten directories would 
 It drops fields that it does not know, so it would take all arrays for one volume, and its `down` would erase them all. Two rules stop it: a layout with added volumes omits `capacity`, which that release requires in a file and in a message,
 and a host with such a layout refuses a request without `supports_volumes`. The second rule covers an old command with an old `layout.json`, and an old `rotate-key`, which would not endorse the current layout.
 
+## The cost of one layout
+
+Ten volumes of 16 homes on 45 daemons of one busy machine have a layout of 2.6 MB with its signed copy. The tenth `create` took 20 s, and `status` 5.7 s with a false `degraded`.
+Each host probed an enclave once per member in it, and each sent the whole layout to a directory that another volume's command had outdated. Hosts now probe each address once, and a command first downloads the layout from one host.
+With both changes, which were not measured apart, the tenth `create` takes 3.8 s and that `status` 0.6 s, in one run each. A daemon's anonymous memory stayed at 56 MB from its 100th to its 400th scrape.
+
 ## Placement
 
 An enclave has one thread, and a cache array takes every write of its volume. Planning each volume as the first one is planned gives it a home group per set of hosts, and a cache group. On 150 hosts, the second volume would then take the last enclaves, and ten cache arrays would share two groups.

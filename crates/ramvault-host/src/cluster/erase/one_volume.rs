@@ -47,6 +47,12 @@ impl Cluster {
         self.hosts.keyring.select_key(Access::Change)?;
         let _lock = self.hosts.lock_directory()?;
         let status = self.get_status();
+        let errors = Vec::from_iter(status.hosts.iter().filter_map(|host| host.error.as_ref()));
+        ensure!(
+            self.deployment().local || errors.len() < status.hosts.len(),
+            "no host answers, so nothing was erased: {}",
+            errors[0]
+        );
         let erased_id = match scope {
             EraseScope::AllVolumes => {
                 ensure!(is_forced, "--all checks no volume for a signer or a migration, so it needs --force");
