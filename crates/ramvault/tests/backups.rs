@@ -197,7 +197,9 @@ fn a_restored_sector_refuses_every_call_until_it_is_accepted() {
     assert!(block_on(volume.list_lost_sectors(0, 10)).unwrap().iter().map(|lost| lost.sector).eq([3]));
 
     let old_version = volume.inspect(1).wait().unwrap().version();
-    assert!(matches!(volume.accept(1, Version::UNWRITTEN).wait(), Err(Error::Conflict { .. })));
+    for (sector, wrong_version) in [(0, old_version), (1, Version::UNWRITTEN)] {
+        assert!(matches!(volume.accept(sector, wrong_version).wait(), Err(Error::Conflict { .. })));
+    }
     let version = volume.accept(1, old_version).wait().unwrap();
     assert!(version.epoch > old_version.epoch + 1_000, "{version}");
     assert_eq!(volume.accept(1, version).wait(), Ok(version));

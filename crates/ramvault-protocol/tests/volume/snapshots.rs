@@ -101,8 +101,11 @@ fn a_fenced_signer_takes_no_snapshot() {
     let mut world = create_world(WriteRouting::Automatic);
     let signer = world.attach_signer();
     world.attach_signer();
-    let result = world.run_operation(signer, Operation::Snapshot(0, SnapshotCommand::Start.into()));
-    assert_eq!(result, Err(VolumeError::Fenced { epoch: 2 }));
+    let start = world.submit_command(signer, 0, SnapshotCommand::Start);
+    // It gives the snapshot a turn before any array has answered.
+    world.read(signer, 0);
+    world.run_all_arrays(signer);
+    assert_eq!(world.get_result(start), Some(&Err(VolumeError::Fenced { epoch: 2 })));
 }
 
 #[test]
