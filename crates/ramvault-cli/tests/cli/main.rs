@@ -30,6 +30,7 @@ mod signer_memory;
 mod standby;
 mod supervision;
 mod support;
+mod unverified_sectors;
 mod up_and_down;
 mod upgrade;
 mod volumes;

@@ -164,6 +164,18 @@ fn standard_clients_verify_their_data_while_every_enclave_is_replaced() {
 }
 
 #[test]
+fn an_unverified_sector_gives_io_errors_until_it_is_accepted() {
+    let cluster = crate::unverified_sectors::start_restored_cluster();
+    crate::support::assert_success(cluster.run(&["accept", "0"]));
+    let export = Export::start(&cluster);
+    for command in ["read 4k 4k", "write 4k 4k", "write 4097 1", "discard 4k 4k"] {
+        let (succeeded, output) = export.run_qemu_io(&[command]);
+        assert!(!succeeded && output.contains("failed: Input/output error"), "{command}: {output}");
+    }
+    assert!(export.run_qemu_io(&["write -P 7 0 4k", "read -P 7 0 4k"]).0);
+}
+
+#[test]
 fn a_lost_array_gives_io_errors_and_no_data() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     Export::start(&cluster).check_client("fio --name=fill --ioengine=nbd --uri=URI --rw=write --bs=1m");
