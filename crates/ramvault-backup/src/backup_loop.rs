@@ -105,7 +105,8 @@ impl Shared {
     }
 
     fn report_failure(&self, error: &BackupError) {
-        if !matches!(error, BackupError::Cancelled) && self.status.lock().record_failure(error) {
+        if !matches!(error, BackupError::Cancelled) {
+            self.status.lock().record_failure(error);
             tracing::warn!("backup: {error}");
         }
     }

@@ -1,7 +1,7 @@
 //! One `age` file of a backup. Parts are independent, so that several cores encrypt and decrypt them.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, BufWriter, Read, Write};
 use std::path::Path;
 
 use aws_lc_rs::digest::{Context, SHA256};
@@ -63,9 +63,10 @@ fn encrypt_records(
     records: Vec<impl AsRecord>,
     recipients: &Recipients,
 ) -> io::Result<HashingFile> {
-    let mut stream = recipients.encrypt_stream(file)?;
+    // `age` writes its header in small pieces. Its chunks bypass the buffer.
+    let mut stream = recipients.encrypt_stream(BufWriter::new(file))?;
     records.into_iter().try_for_each(|record| record.as_record().encode(&mut stream))?;
-    stream.finish()
+    Ok(stream.finish()?.into_inner()?)
 }
 
 /// The plaintext of a part, whose records are valid. It is wiped on drop.

@@ -113,10 +113,8 @@ impl StatusTracker {
         self.status.written_bytes += backup.manifest.get_bytes();
     }
 
-    /// Returns whether the message differs from the previous one.
-    pub fn record_failure(&mut self, error: &BackupError) -> bool {
+    pub fn record_failure(&mut self, error: &BackupError) {
         self.status.failure_count += 1;
-        let message = Some(error.to_string());
-        std::mem::replace(&mut self.status.last_error, message.clone()) != message
+        self.status.last_error = Some(error.to_string());
     }
 }
