@@ -59,8 +59,8 @@ impl Session {
             proof,
             version,
             application_data,
-            sealer: Sealer::new(send_key),
-            opener: Opener::new(receive_key),
+            sealer: Sealer::new(send_key, version),
+            opener: Opener::new(receive_key, version),
         }
     }
 }

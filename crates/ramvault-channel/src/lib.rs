@@ -7,6 +7,7 @@
 
 mod attestation;
 mod frame;
+mod frame_cipher;
 mod handshake;
 mod keys;
 mod noise;

@@ -1,21 +1,19 @@
-//! Seals and opens frames with AES-256-GCM. The two directions share no state, so they can
-//! live on different threads.
+//! Seals and opens frames. The two directions share no state, so they can live on different threads.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use ramvault_codec::SecretBytes;
 
+use crate::frame_cipher::{FrameCipher, TAG_BYTES};
 use crate::replay_window::ReplayWindow;
 use crate::{FrameKind, LENGTH_BYTES};
 
 /// The kind and the counter.
 const HEADER_BYTES: usize = 9;
-const TAG_BYTES: usize = 16;
-/// 2^48 bytes are 2^44 AES blocks, which bounds the distinguishing advantage by 2^-40.
+/// 2^48 bytes are 2^44 AES blocks, which bounds the advantage against AES-GCM by 2^-40.
 const MAX_BYTES_PER_KEY: u64 = 1 << 48;
 
 /// The sending direction of a session.
 pub struct Sealer {
-    key: LessSafeKey,
+    cipher: FrameCipher,
     next_counter: u64,
     sealed_bytes: u64,
 }
@@ -24,8 +22,8 @@ impl Sealer {
     /// What a frame and its length prefix add to a payload.
     pub const OVERHEAD_BYTES: usize = LENGTH_BYTES + HEADER_BYTES + TAG_BYTES;
 
-    pub(crate) fn new(key: &[u8; 32]) -> Self {
-        Self { key: create_key(key), next_counter: 0, sealed_bytes: 0 }
+    pub(crate) fn new(key: &[u8; 32], version: u16) -> Self {
+        Self { cipher: FrameCipher::new(key, version), next_counter: 0, sealed_bytes: 0 }
     }
 
     /// Appends one frame, with its length prefix, to `output`. `write_payload` appends the plaintext.
@@ -40,20 +38,10 @@ impl Sealer {
     pub fn seal_parts(&mut self, head: &[u8], tail: &[u8], output: &mut [u8]) {
         let frame_bytes = output.len() - LENGTH_BYTES;
         let (prefix, rest) = output.split_at_mut(LENGTH_BYTES + HEADER_BYTES);
-        let (head_output, tail_output) = rest.split_at_mut(head.len());
         prefix[..LENGTH_BYTES].copy_from_slice(&(frame_bytes as u32).to_le_bytes());
         prefix[LENGTH_BYTES] = FrameKind::Sealed as u8;
         prefix[LENGTH_BYTES + 1..].copy_from_slice(&self.next_counter.to_le_bytes());
-        self.key
-            .seal_out_of_place_scatter(
-                create_nonce(self.next_counter),
-                Aad::empty(),
-                head,
-                head_output,
-                tail,
-                tail_output,
-            )
-            .expect("output fits the payload, which is far below the AES-GCM input limit");
+        self.cipher.encrypt_parts(self.next_counter, head, tail, rest);
         self.next_counter += 1;
         self.sealed_bytes += frame_bytes as u64;
     }
@@ -75,13 +63,13 @@ pub enum OpenError {
 
 /// The receiving direction of a session.
 pub struct Opener {
-    key: LessSafeKey,
+    cipher: FrameCipher,
     window: Box<ReplayWindow>,
 }
 
 impl Opener {
-    pub(crate) fn new(key: &[u8; 32]) -> Self {
-        Self { key: create_key(key), window: Box::new(ReplayWindow::new()) }
+    pub(crate) fn new(key: &[u8; 32], version: u16) -> Self {
+        Self { cipher: FrameCipher::new(key, version), window: Box::new(ReplayWindow::new()) }
     }
 
     /// Decrypts `frame` in place and returns its payload. The caller wipes `frame` after use, also
@@ -96,24 +84,10 @@ impl Opener {
         if !self.window.is_fresh(counter) {
             return Err(OpenError::Replayed);
         }
-        let payload = self
-            .key
-            .open_in_place(create_nonce(counter), Aad::empty(), ciphertext)
-            .map_err(|_| OpenError::Tampered)?;
+        let payload = self.cipher.decrypt_in_place(counter, ciphertext).ok_or(OpenError::Tampered)?;
         self.window.record_counter(counter);
         Ok(payload)
     }
-}
-
-fn create_key(key: &[u8; 32]) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("AES-256 takes 32 bytes"))
-}
-
-/// Noise's nonce encoding for AES-GCM.
-fn create_nonce(counter: u64) -> Nonce {
-    let mut nonce = [0; 12];
-    nonce[4..].copy_from_slice(&counter.to_be_bytes());
-    Nonce::assume_unique_for_key(nonce)
 }
 
 #[cfg(test)]
@@ -122,7 +96,7 @@ mod tests {
 
     #[test]
     fn the_frame_that_reaches_the_usage_limit_exhausts_the_key() {
-        let mut sealer = Sealer { sealed_bytes: MAX_BYTES_PER_KEY - 1, ..Sealer::new(&[1; 32]) };
+        let mut sealer = Sealer { sealed_bytes: MAX_BYTES_PER_KEY - 1, ..Sealer::new(&[1; 32], 6) };
         assert!(!sealer.is_exhausted());
         sealer.seal_frame(&mut SecretBytes::default(), |_| {});
         assert!(sealer.is_exhausted());
