@@ -7,6 +7,7 @@ use std::ops::Range;
 use ramvault_codec::{Geometry, SecretBytes, wipe};
 
 use super::cell::CellValue;
+use crate::prefetch::{Access, prefetch_range};
 use crate::{Content, SectorIndex, Version};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,6 +86,16 @@ impl LabelTable {
         };
         let is_complete = states.iter().all(|(_, state)| !state.lacks_label());
         is_complete.then(|| Vec::from_iter(states.iter().map(encode_version)).into_flattened())
+    }
+
+    /// Starts to load what [`Self::record_write`] will change.
+    #[inline]
+    pub fn prefetch_label(&self, sector: SectorIndex) {
+        let index = sector.0 as usize;
+        if let Some(state) = self.states.get(index) {
+            prefetch_range(std::ptr::from_ref(state).cast(), 1, Access::Write);
+            prefetch_range(self.bytes[index * self.label_bytes..].as_ptr(), self.label_bytes, Access::Write);
+        }
     }
 
     pub fn is_complete(&self) -> bool {

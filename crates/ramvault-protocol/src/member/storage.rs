@@ -251,6 +251,14 @@ impl Storage {
         self.spares.insert(version, block);
     }
 
+    /// Starts to load the cells and labels of the first writes that `commit` will apply. A commit usually covers
+    /// several entries of a few writes, and their cache misses then overlap.
+    pub fn prefetch_committed_writes(&self, commit: Version) {
+        let entries = self.provisional.range(..=commit);
+        let sectors = entries.flat_map(|(_, entry)| entry.primaries.iter().map(|primary| primary.sector));
+        self.get_cells().prefetch(0, &mut sectors.inspect(|&sector| self.labels.prefetch_label(sector)));
+    }
+
     /// Removes the lowest provisional entry if it is at or below `commit`.
     pub fn take_committed_entry(&mut self, commit: Version) -> Option<(Version, ProvisionalEntry)> {
         let (version, entry) =
@@ -322,7 +330,9 @@ impl Storage {
         let mut outcomes = Vec::with_capacity(primaries.len());
         let writes = primaries.iter().zip(iter_metadata(&metadata, self.labels.label_bytes()));
         for (index, (primary, (header, label))) in writes.enumerate() {
-            self.get_cells().prefetch(index, &mut upcoming);
+            let labels = &self.labels;
+            self.get_cells()
+                .prefetch(index, &mut upcoming.by_ref().inspect(|&sector| labels.prefetch_label(sector)));
             let outcome = self.admit(primary.sector, version, primary.is_missing(), Origin::Log);
             if outcome.is_stored() {
                 primary.copy_to_table(self.get_cell_mut(primary.sector));
