@@ -43,7 +43,6 @@ pub(crate) struct Lane {
     pub(crate) transport: Transport,
     /// By `EndpointId::index`.
     members: Vec<Option<(EndpointId, Box<LaneMember>)>>,
-    member_count: usize,
     timers: BTreeSet<(Timestamp, EndpointId)>,
     /// The members that have had an input since they last sent their output.
     ready_ids: Vec<EndpointId>,
@@ -61,7 +60,6 @@ impl Lane {
             context,
             transport,
             members: Vec::new(),
-            member_count: 0,
             timers: BTreeSet::new(),
             ready_ids: Vec::new(),
             notices: Vec::new(),
@@ -167,7 +165,7 @@ impl Lane {
         let (iteration, message_count) = member.iteration_messages;
         let message_count = if iteration == self.iteration_count { message_count + 1 } else { 1 };
         member.iteration_messages = (self.iteration_count, message_count);
-        message_count <= MAX_ITERATION_MESSAGES || self.member_count == 1
+        message_count <= MAX_ITERATION_MESSAGES || self.scheduling.member_count == 1
     }
 
     fn handle_timers(&mut self, now: Timestamp) {
@@ -270,7 +268,7 @@ impl Lane {
         self.ready_ids.retain(|other| *other != id);
         self.transport.remove_endpoint(now, id);
         self.transport.flush(now);
-        self.member_count -= 1;
+        self.scheduling.member_count -= 1;
         self.scheduling.table_bytes -= member.profile.table_bytes;
         self.notices.push(Notice::Stopped(member, cause));
     }
@@ -289,7 +287,7 @@ impl Lane {
                 return Err(error);
             }
         };
-        self.member_count += 1;
+        self.scheduling.member_count += 1;
         self.scheduling.table_bytes += member.profile.table_bytes;
         self.members.resize_with(self.members.len().max(id.index() + 1), || None);
         self.members[id.index()] = Some((id, member));

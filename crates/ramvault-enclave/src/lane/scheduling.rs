@@ -11,7 +11,8 @@ const RATE_WINDOW: Duration = Duration::from_millis(20);
 const MAX_YIELD_TIME: Duration = Duration::from_millis(1);
 const CONTENTION_BACKOFF: Duration = Duration::from_millis(20);
 /// Above this traffic, which takes an unpaced refill, the thread is more than half busy and its pauses are
-/// short. Waking it from each would cost the senders more than it saves (`journal/refill.md`).
+/// short. Waking it from each would cost the senders more than it saves, unless other members fill those pauses
+/// (`journal/refill.md`).
 const SATURATED_BYTES_PER_S: f64 = 5e8;
 
 /// A burst has ended once the next `BURST_BYTES` have taken this long. The lane cannot wait for silence, because the
@@ -24,6 +25,7 @@ const BURST_TABLE_DIVISOR: u64 = 64;
 pub(crate) struct Scheduling {
     /// The sum over the lane's members.
     pub table_bytes: u64,
+    pub member_count: usize,
     burst_deadline: Option<Timestamp>,
     /// The traffic counter when `burst_deadline` was last set.
     burst_traffic_bytes: u64,
@@ -39,6 +41,7 @@ impl Scheduling {
     pub fn new(now: Timestamp) -> Self {
         Self {
             table_bytes: 0,
+            member_count: 0,
             burst_deadline: None,
             burst_traffic_bytes: 0,
             polling_deadline: now,
@@ -80,7 +83,7 @@ impl Scheduling {
         if elapsed >= RATE_WINDOW {
             self.window_start = (now, traffic_bytes);
         }
-        if bytes_per_s > SATURATED_BYTES_PER_S {
+        if bytes_per_s > SATURATED_BYTES_PER_S && self.member_count == 1 {
             self.saturated_until = now + 2 * RATE_WINDOW;
         }
         if traffic_bytes >= self.burst_traffic_bytes + BURST_BYTES.max(self.table_bytes / BURST_TABLE_DIVISOR)
@@ -101,14 +104,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn polls_while_saturated_and_sleeps_soon_after() {
-        let mut scheduling = Scheduling::new(Timestamp::ZERO);
-        for (time_ms, traffic_mb, is_polling) in
-            [(20, 5, false), (40, 25, true), (60, 25, true), (80, 25, false)]
-        {
-            let now = Duration::from_millis(time_ms);
-            scheduling.record_traffic(now, traffic_mb << 20);
-            assert_eq!(scheduling.is_polling(now), is_polling, "at {time_ms} ms");
+    fn a_single_member_polls_while_saturated_and_sleeps_soon_after() {
+        for member_count in [1, 2] {
+            let mut scheduling = Scheduling { member_count, ..Scheduling::new(Timestamp::ZERO) };
+            for (time_ms, traffic_mb, is_saturated) in
+                [(20, 5, false), (40, 25, true), (60, 25, true), (80, 25, false)]
+            {
+                let now = Duration::from_millis(time_ms);
+                scheduling.record_traffic(now, traffic_mb << 20);
+                assert_eq!(scheduling.is_polling(now), is_saturated && member_count == 1, "at {time_ms} ms");
+            }
         }
     }
 

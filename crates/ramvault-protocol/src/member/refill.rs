@@ -113,9 +113,9 @@ impl Member {
         }
     }
 
-    /// Returns true during a refill or prefill of an array that has been written.
+    /// Returns true from the first range of a refill or prefill of an array that has been written.
     pub fn is_filling_written_table(&self) -> bool {
-        self.refill.as_ref().is_some_and(|refill| refill.base > Version(0))
+        self.refill.as_ref().is_some_and(|refill| refill.base > Version(0) && refill.done_count > 0)
     }
 
     pub(super) fn is_refill_paused(&self) -> bool {
