@@ -53,8 +53,8 @@ pub enum Request {
         #[serde(default)]
         domain: Option<DomainId>,
     },
-    /// Sets the number of threads that run members, before the first assignment. It is a power of two, by default 1.
-    /// More lanes refill faster, and each needs its own sessions and packets (`journal/shared-enclaves.md`).
+    /// Sets the number of threads that run members, before the first assignment. It is a power of two, by default 1,
+    /// or 2 in a large enclave. More lanes refill faster, and each needs its own sessions and packets (`journal/shared-enclaves.md`).
     SetLaneCount(u8),
     /// Binds a listener; TCP port 0 picks a port. Answered with [`Response::Listening`].
     Listen(Address),

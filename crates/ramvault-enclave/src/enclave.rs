@@ -6,14 +6,14 @@ mod notices;
 use std::sync::Arc;
 
 use ramvault_channel::{BootKey, Evidence, MAX_QUOTE_BYTES};
-use ramvault_protocol::{ArrayId, DomainId, NodeKey, Timestamp};
+use ramvault_protocol::{ArrayId, DomainId, Genesis, NodeKey, Timestamp};
 use ramvault_transport::{Transport, get_lane};
 
 use crate::acceptor::Acceptor;
 use crate::control::{
     EndCause, EndedMember, MAX_LANES, MemberList, MemberRequest, MemoryLock, Request, RequestError, Response,
 };
-use crate::lane::{Lane, LaneContext, LaneHandle};
+use crate::lane::{Lane, LaneContext, LaneHandle, choose_lane_count};
 use crate::listener_takeover::ListenerTakeover;
 use crate::member_table::MemberTable;
 
@@ -27,7 +27,8 @@ pub(crate) struct Enclave {
     members: MemberTable,
     /// See [`Request::GetBootKey`].
     boot_member_key: Option<NodeKey>,
-    lane_count: u8,
+    /// Set by the host, or else by the first assignment.
+    lane_count: Option<u8>,
     /// Empty until the first assignment.
     lanes: Vec<LaneHandle>,
     pub(crate) acceptor: Acceptor,
@@ -58,7 +59,7 @@ impl Enclave {
             domain: None,
             members: MemberTable::default(),
             boot_member_key: None,
-            lane_count: 1,
+            lane_count: None,
             lanes: Vec::new(),
             acceptor: Acceptor::new()?,
             listener_takeover: None,
@@ -106,7 +107,7 @@ impl Enclave {
             self.acceptor.take_events();
         }
         if self.count_assigned() > 0 {
-            self.acceptor.accept_connections(now, self.lane_count, |lane_index, socket| {
+            self.acceptor.accept_connections(now, self.lanes.len() as u8, |lane_index, socket| {
                 self.lanes[usize::from(lane_index)]
                     .post_job(move |lane, now| lane.transport.add_connection(now, socket));
             });
@@ -114,18 +115,22 @@ impl Enclave {
     }
 
     fn get_lane(&self, array_id: ArrayId) -> &LaneHandle {
-        &self.lanes[usize::from(get_lane(array_id, self.lane_count))]
+        &self.lanes[usize::from(get_lane(array_id, self.lanes.len() as u8))]
     }
 
     fn post_to_all_lanes(&self, job: impl FnOnce(&mut Lane, Timestamp) + Clone + Send + 'static) {
         self.lanes.iter().for_each(|lane| lane.post_job(job.clone()));
     }
 
-    fn start_lanes(&mut self) -> Result<(), RequestError> {
-        while self.lanes.len() < self.lane_count.into() {
+    fn start_lanes(&mut self, genesis: &Genesis) -> Result<(), RequestError> {
+        let lane_count = *self.lane_count.get_or_insert_with(|| {
+            let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
+            choose_lane_count(self.evidence.is_some(), genesis.geometry, genesis.sector_count, cpu_count)
+        });
+        while self.lanes.len() < lane_count.into() {
             let lane = LaneHandle::start(Arc::clone(&self.context), |registry| {
                 let mut transport = Transport::for_enclave(registry, Arc::clone(&self.enclave_key));
-                transport.set_lane_count(self.lane_count);
+                transport.set_lane_count(lane_count);
                 self.evidence.iter().for_each(|evidence| transport.set_evidence(evidence.clone()));
                 transport
             });
@@ -151,10 +156,10 @@ impl Enclave {
             }
             Request::SetLaneCount(lane_count) => {
                 let is_valid = lane_count.is_power_of_two() && lane_count <= MAX_LANES;
-                if !is_valid || (!self.lanes.is_empty() && lane_count != self.lane_count) {
+                if !is_valid || (!self.lanes.is_empty() && Some(lane_count) != self.lane_count) {
                     return Err(RequestError::InvalidLaneCount { lane_count });
                 }
-                self.lane_count = lane_count;
+                self.lane_count = Some(lane_count);
             }
             Request::Listen(address) => return self.acceptor.add_listener(address).map(Response::Listening),
             Request::CloseListener(address) => self.acceptor.close_listener(address)?,

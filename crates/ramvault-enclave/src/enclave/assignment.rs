@@ -51,7 +51,7 @@ impl Enclave {
             is_latency_critical: !genesis.geometry.has_spares() || !assignment.polling_time.is_zero(),
         };
         let member = LaneMember::new(service, profile);
-        self.start_lanes()?;
+        self.start_lanes(&genesis)?;
 
         let secret_key =
             self.members.assign_member(key, AssignedMember { array_id, slot, plan, table_range })?;

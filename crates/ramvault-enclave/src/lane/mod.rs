@@ -2,6 +2,7 @@
 //!
 //! An iteration costs nothing for an idle member: `ready_ids` has those with input, and `timers` orders the rest.
 
+mod count;
 mod handle;
 mod member;
 mod scheduling;
@@ -19,6 +20,7 @@ use mio::{Events, Poll, Token};
 use ramvault_protocol::{NodeKey, Peer, Role, Timestamp};
 use ramvault_transport::{EndpointEvent, EndpointId, EndpointMut, EndpointSetup, Transport};
 
+pub(crate) use self::count::choose_lane_count;
 pub(crate) use self::handle::{LaneContext, LaneHandle};
 pub(crate) use self::member::{LaneMember, MemberProfile};
 use self::scheduling::Scheduling;
