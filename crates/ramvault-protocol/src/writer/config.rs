@@ -22,7 +22,7 @@ pub struct WriterConfig {
     /// Reads share a request in the same way. Writes also wait until they are `2 / max_open_entries` of the
     /// uncommitted bodies, or half, which spreads the entries over the round trip.
     pub max_open_entries: usize,
-    /// How long a commit waits for another message to carry it to the members.
+    /// The longest that a commit waits for another message to carry it to the members. It waits at least half of that.
     pub notice_delay: Duration,
     /// The same for `stable`, which only frees spares. It is below the members' `status_timeout`.
     pub stable_notice_delay: Duration,

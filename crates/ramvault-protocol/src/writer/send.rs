@@ -13,6 +13,14 @@ use crate::backoff::{compute_backoff, find_earliest, is_due};
 use crate::message::{Body, Entry, Write};
 use crate::{Cap, Destination, Message, Slot, SlotSet, Timestamp, Version};
 
+/// Returns the last multiple of half of `delay` that is at most `delay` after `send_time`. The writers of all homes
+/// choose the same times, so their notices share a packet and a wakeup (`journal/shared-enclaves.md`).
+fn align_notice_time(send_time: Timestamp, delay: Duration) -> Timestamp {
+    let latest_time = send_time + delay;
+    latest_time
+        - Duration::from_nanos_u128(latest_time.as_nanos().checked_rem(delay.as_nanos() / 2).unwrap_or(0))
+}
+
 impl ArrayWriter {
     pub(super) fn send_writes(&mut self) {
         let confirmers = self.choose_voters(self.geometry.read_quorum());
@@ -56,9 +64,9 @@ impl ArrayWriter {
         let confirmation_time = unsent_confirmation.map(|waiter| waiter.requested + confirmation_delay);
         let notice_time = if tally.sent_commit == self.log.commit {
             (tally.sent_stable < self.log.stable)
-                .then(|| link.last_send_time + self.config.stable_notice_delay)
+                .then(|| align_notice_time(link.last_send_time, self.config.stable_notice_delay))
         } else if self.waiters.stable.is_empty() {
-            Some(link.last_send_time + self.config.notice_delay)
+            Some(align_notice_time(link.last_send_time, self.config.notice_delay))
         } else {
             Some(self.now)
         };
@@ -184,5 +192,19 @@ impl ArrayWriter {
             self.outbox.push_back((destination, PendingMessage { head, entries, slot }));
         }
         stamp
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn notices_share_their_times_and_are_never_later_than_their_delay() {
+        let align = |send_ms, delay_ms| {
+            align_notice_time(Duration::from_millis(send_ms), Duration::from_millis(delay_ms))
+        };
+        assert_eq!([100, 101, 109, 110].map(|send_ms| align(send_ms, 20).as_millis()), [120, 120, 120, 130]);
+        assert_eq!(align(7, 0), Duration::from_millis(7));
     }
 }
