@@ -3,4 +3,6 @@
 #[path = "../src/backup.rs"]
 mod backup;
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| _ = backup::check_backup_parsers(bytes));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    backup::check_backup_parsers(bytes);
+});

@@ -27,7 +27,13 @@ impl FaultScript<'_> {
     pub(super) fn recover_array(&self, array: usize) -> Result<()> {
         let plan = retry_until_ok(RECOVERY_TIMEOUT, || {
             let (plan, refusals) = self.testbed.cluster().plan_recovery(Some(array))?;
-            ensure!(plan.arrays.contains_key(&array), "array {array} is not recoverable: {refusals:?}");
+            let describe_array =
+                || self.testbed.list_statuses(array).map(|statuses| describe_members(&statuses));
+            ensure!(
+                plan.arrays.contains_key(&array),
+                "array {array} is not recoverable: {refusals:?}{}",
+                describe_array().unwrap_or_default()
+            );
             Ok(plan)
         })?;
         self.testbed.cluster().recover_arrays(&plan, RECOVERY_TIMEOUT, &|_, _, _| {}).map(drop)
