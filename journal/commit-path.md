@@ -194,3 +194,75 @@ So the main job misses its target: in the first minute the p99 is a cold read du
   A lock around the state would have the same best case, so it was not built.
 - **Members on 3 or 4 CPUs**, the best row per core of the floor. With real members the p99 was 2.0 to 3.0 ms, polling or not, or 1.3 ms with two senders: tasks were woken behind them. Polling members on any CPU gave a p50 of 417 us and a p99 of 1.5 ms, on 16 cores.
 - **I/O threads that own connections** were not built. Receiving 13 acknowledgments takes the volume thread about as long as two writes, and the sessions' hints and redials would have been split over threads.
+
+## The steady state at full size
+
+**Problem.** With all 3 million sectors in the signer's memory, an update had a p99 of 1.4 to 1.7 ms, against 1.0 to 1.1 on 10,000 sectors.
+
+The figures are from otherwise idle VMs with 32 AMD EPYC (Zen 3) vCPUs and the default `up --arrays 64 --sectors 3000000`. One signer waited until the volume was loaded and the cache array was evicting.
+It then ran phases of 2 or 3 s at 20,000 updates/s, with throwaway switches changed in between. **Equal phases differ by up to 80 us at the p50 and 200 us at the p99.** Times are in us.
+
+### What the full size adds
+
+Evictions. Without them the p99 was 1,057, against 1,458 just before; after the changes below, 1,033 against 1,207 to 1,305. A third such phase had 1,518, on a disturbed host.
+
+Part of that was a miscount. An eviction ends with an entry that discards 16 lines, 125 times a second. It has no bodies, but counted as 16 sectors. So it was passed to a sleeping thread for encoding, its 13 writes woke further senders,
+and the next entry waited until it had 8 writes or this one had committed. Sizes now count only bodies.
+
+The rest was not found. It is not the CPU time of the write-backs alone:
+
+| the home threads and the homes' enclaves | p50 | p99 |
+|---|---|---|
+| as they are | 654, 665 | 1,304, 1,477 |
+| the threads at `SCHED_IDLE`; the enclaves | 666; 654 | 1,252; 1,371 |
+| both with a time slice of 50 ms, so that a wakeup preempts them | 652 | 1,345 |
+| both on 6 CPUs that nothing else uses | 726 | 1,561 |
+| that, and separate CPUs for the volume thread, the senders, Tokio and the cache array | 604 | **1,045** |
+
+### Stages
+
+A cell is the mean of the fastest 90%, and then of the calls around the p99. The first two columns are from one VM, and already have the shards computed by the senders.
+
+| stage | 3 queued jobs | 13 queued jobs, started before the answers | the final code | separate CPUs |
+|---|---|---|---|---|
+| the generator's timer | 42; 124 | 45; 105 | 42; 83 | 36; 46 |
+| its task starts | 52; 224 | 58; 173 | 52; 227 | 34; 53 |
+| the call reaches the volume thread | 17; 36 | 25; 49 | 21; 44 | 27; 62 |
+| the value reaches the task | 42; 136 | 59; 169 | 43; 156 | 46; 85 |
+| the write reaches the volume thread | 21; 37 | 26; 41 | 23; 45 | 25; 48 |
+| it waits for an entry | 55; 107 | 43; 106 | 38; 84 | 34; 153 |
+| encryption | 11; 49 | 13; 49 | 9; 49 | 11; 27 |
+| ten socket writes | 239; 367 | 209; 298 | 179; 275 | 184; 259 |
+| the tenth acknowledgment | 102; 131 | 112; 152 | 98; 134 | 115; 170 |
+| the result reaches the task | 65; 227 | 88; 217 | 67; 180 | 69; 128 |
+
+**Tokio's three wakeups are now 560 us of the p99, against 160 of the median.** They shrink only with CPUs of their own, which a library cannot choose. Pinning only the library's polling threads gave 1,502.
+
+### Changes
+
+- **A message joins its session's job until the job starts.** All 13 jobs can then be queued. Before, only one job waited, so a sender idled whenever the volume thread was busy for the length of a write.
+  The writes' stage fell by 30 us, and the enclaves need 0.5 cores more for the additional writes. By itself it changed the p99 by less than the noise.
+- **The senders compute the shards.** The volume thread only encrypts an entry. It used to fill 13 parts, in 52 allocations that the senders freed, so each came from the allocator's slow path and from another CPU's cache.
+  On a busy Zen 5 machine that stage fell from 37 us to between 5 and 11. A parity member's job now reads the whole stripe, so the senders read 30 KB per update instead of 8.
+- **Three serial cache misses** of the volume thread are gone or prefetched: a body's length, a decision's operation, and a line's neighbors in the write-back queue. They were 4.0%, 3.6% and 3.2% of its profile at the peak on that machine, and then under 0.7%, 2.0% and 0.8%.
+
+### What gained nothing
+
+Four phases each, alternating. The last of each row is from a disturbed host.
+
+| change | p50 | p99 | cores |
+|---|---|---|--:|
+| none | 609, 588, 613, 612 | 1,258, 1,207, 1,305, 1,327 | 7.4 |
+| a sender yields after each write | 610, 596, 606, 611 | 1,648, 1,655, 1,535, 1,293 | 7.3 |
+| the task polls 30 us for its value | 605, 602, 618, 622 | 1,323, 1,289, 1,325, 1,337 | 7.7 |
+| 8 open entries, of any size | 590, 641, 589, 617 | 1,317, 1,945, 1,476, 1,337 | 7.4 |
+| the senders poll for 1 ms | 572, 572, 621, 631 | 1,435, 1,227, 1,560, 1,276 | 7.7 |
+| home threads at `SCHED_IDLE` | 576, 585, 621, 630 | 1,150, 1,253, 1,365, 1,422 | 7.6 |
+| evictions of 48 sectors instead of 16 | 579, 569, 638, 641 | 1,320, 1,318, 1,603, 1,447 | 7.2 |
+| 3 polling senders, with the first four changes and larger thresholds for large jobs | 750, 666, 711, 790 | 1,507, 1,417, 1,490, 1,897 | 9.2 |
+
+In single phases, these were no better either: starting the writes before the answers, one or two open entries, encrypting or answering on a sender, and a time slice of 100 us for the foreground threads.
+One polling sender had a p50 of 927 on 6.0 cores, and senders that sleep had 939 on 7.3, so their polling stays.
+
+Writing at once to only 10 or 11 members was not built. The senders write without a pause, so an entry would still wait for ten writes, and the members would wake as often.
+Reno instead of BBR saved at most 2 us of a bare write's 15 to 21.
