@@ -31,7 +31,18 @@ Releasing a full snapshot would wipe 256 MB on the volume's thread. It drops 256
 
 Without a snapshot, a write pays three predictable branches. `volume_cost` took 32.28 s of CPU before the change and 32.26 s after it, in one run of each, side by side on a busy machine.
 
-`time_snapshots` on 1 million sectors and 12 noisy CPUs, once: a full scan took 1.0 s from memory and 3.5 s from the members.
+`time_snapshots`, 3 million sectors on 64 arrays, 20,000 updates/s, on an idle VM with 32 AMD EPYC vCPUs. Each cell has three runs. The first uncached one waited 12.5 s for the host's CPUs, and the others under 0.8 s.
+
+| | resident | uncached |
+|---|---|---|
+| Steady p99, ms | 1.41, 1.49, 1.20 | 2.16, 1.96, 1.79 |
+| Full scan, s | 2.6, 2.5, 2.3 | 15.5, 15.2, 10.6 |
+| p99 during it, ms | 1.66, 1.66, 1.90 | 5.76, 4.78, 5.49 |
+| p99 with increments every 5 s, ms | 1.60, 1.35, 1.40 | 2.21, 2.07, 1.83 |
+| An increment without a bitmap, s | 0.4, 0.4, 0.4 | 2.3, 2.0, 2.1 |
+
+The resident scan and all increments meet their targets. **The uncached scan misses both**: two runs took just over 15 s, and the p99 was 2.4 to 3.1 times the steady one.
+It was not profiled. The members share the signer's CPUs here, and an uncached update reads from the homes that the scan reads. The bulk reads' window trades one target against the other.
 
 ## Wrong guesses
 

@@ -18,15 +18,14 @@ use super::{Redundancy, VolumeWorkload};
 use crate::simulator::Cluster;
 use crate::simulator::random::Random;
 
-pub(super) const COVERAGE_NAMES: [&str; 8] = [
+/// A sweep also counts `lost_items` and `restored_copies`. It has only a few of each, so scripted tests require them.
+pub(super) const COVERAGE_NAMES: [&str; 6] = [
     "full_scans",
     "incremental_scans",
     "scanned_old_values",
     "missing_items",
     "erased_items",
-    "lost_items",
     "snapshot_overflows",
-    "restored_copies",
 ];
 
 #[derive(Clone, Copy, Debug)]
@@ -294,7 +293,9 @@ impl VolumeWorkload {
                 "freshness: version {} of sector {sector} is {outcome:?} after {floor}",
                 copy.version
             );
-            self.coverage.add("restored_copies", (outcome == CopyOutcome::Restored).into());
+            if outcome == CopyOutcome::Restored {
+                self.coverage.add("restored_copies", 1);
+            }
         }
     }
 
