@@ -205,3 +205,42 @@ The earlier machines had needed 263 s. Nothing explains why the first joiner was
 **2 GB/s and full redundancy in 2 s are missed.** One run with 1 million sectors on 26 enclaves, on a VM that was busy with other work, took 3.2 s after 3 members of every array were killed.
 In its profile the tags took 5% of the enclaves' samples, session encryption 6%, copies and wipes 7%, and the members' decoding about 4%. The rest is spread over the kernel, polling and the transport.
 No change inside the member can halve that, so none was tried. Each sector must cross the network nine times whatever decodes it.
+
+## Runs, and the roofline per sector
+
+**Both targets are still missed.** The roofline for three joiners, from the speed of each part by itself on Zen 5:
+
+| per decoded sector | bytes | us |
+|---|--:|--:|
+| Nine shards to the decoder and three to the joiners, over loopback: two copies and a zeroed page | 5,600 | 1.3 |
+| Encrypting and decrypting them | 11,100 | 0.5 to 1.0 |
+| Ten tags checked and three computed | 5,500 | 0.65 |
+| Reading the tables, and backing and writing three | 6,900 | 0.5 |
+| The code and the checksum | 4,160 | 0.3 |
+| One copy and one wipe at each end | 22,000 | 0.4 |
+| **sum** | | **3.7 to 4.2** |
+
+These are estimates. 3 million sectors so need at least 11 core-seconds, and 2 GB/s needs 14 cores or more for one joiner. One array has 12 decoders of one thread each, and its joiner's thread took 0.46 us per sector, which allows 0.94 GB/s.
+So that target needs several threads inside one member, which was not built.
+
+A Zen 5 VM that was busy with builds, 12 CPUs, 24 homes of 46,875 sectors, 3 enclaves of each array killed, no load, one run per row. Each row adds to the one before.
+
+| | full redundancy, s | survivors' CPU time per sector, us | kept |
+|---|--:|--:|---|
+| before | 1.51 | 11.0 | |
+| No polling above 500 MB/s | 1.43 | 8.9 | for a lane with several members |
+| Reno instead of BBR | 1.38 | 8.5 | no: on an idle VM under load, 4.98 and 4.78 s against 4.97 s |
+| 96 open ranges in 8 arrays, and 4 MB socket buffers | 1.25 | 8.6 | no: it raises the p99 |
+| Instead of those buffers, ranges of 256 sectors and a timer budget of 200 us | 1.22 | 8.7 | no |
+
+**Wrong guess: that the lanes waited for the budget.** A fifth of the "12 us" was polling, but without it the lanes were still 70 to 80% busy. Of the last row's 8.7 us, the decoder's own bookkeeping had about 1.4: a resolution, a list of shards, a plan lookup and a header vote for each sector.
+The decoder now takes **runs** of up to 8 sectors on which all answers agree, in one kernel call. It still verifies each checksum, and any disagreement, spare or failed checksum ends the run. On Zen 3, `decode_run` then had 0.6% of the lanes' samples. It was not timed by itself.
+The largest part on that CPU was [the sessions' cipher](session-cipher.md).
+
+Not built:
+
+| option | why not |
+|---|---|
+| A message for a range without items | The items and headers are a tenth of the bytes, and release 0.3.0 needs the present form anyway |
+| Partial sums along a chain of sources | The same bytes for one joiner and three times as many for three, and nobody could verify the checksum |
+| Decrypting into the buffer that the message keeps | It saves one wipe of cached memory, about 3%, unless the buffer is left uninitialized |

@@ -59,7 +59,7 @@ With shared sessions, 1 lane took 5.0 to 5.9 s at a p99 of 3 to 6 ms, 2 lanes 3.
 
 **The guess that one thread limits the refill to a quarter of its target was wrong.** The machine does. With three joiners, on a busy machine, a sector takes 12 us of the lanes' time, and the profile is flat:
 half is the kernel, 7% session encryption, 6% tags, 6% copies and wipes. 2 GB/s is 4.5 million sectors/s, and so 54 cores, or 31 to 45 at the 7 to 10 us of [refill.md](refill.md); full redundancy in 2 s needs 18 beside the 13 of the load.
-More lanes only take the cores on which commits would run. **The default is 1 lane, and both targets are missed.** Two lanes should suit an enclave that has cores of its own and a link above 10 Gbit/s; that was not measured.
+More lanes only take the cores on which commits would run. **The default stayed 1 lane ([until later](#two-lanes-by-default-and-the-tail-during-a-refill)), and both targets were missed.** Two lanes should suit an enclave that has cores of its own and a link above 10 Gbit/s; that was not measured.
 
 ## A cache member's wakeup
 
@@ -92,3 +92,45 @@ It also no longer unlocks the heap. A C program with a locked heap of freed 28 K
 ## Bugs that sharing caused
 
 [A flood delayed the other arrays](bugs/flood-delayed-the-other-arrays-of-an-enclave.md), and [a shared queue kept fragments of an ended member](bugs/queue-kept-fragments-of-an-ended-member.md).
+
+## Two lanes by default, and the tail during a refill
+
+An idle Zen 3 VM with 32 vCPUs, 3 million sectors, 20,000 updates/s from the attach, so during the signer's background load. Three enclaves of every array are killed near the end of the second second, or paused for 2 s.
+The build has [runs and the faster cipher](refill.md#runs-and-the-roofline-per-sector). One run per row, and at most 0.3 cores were stolen.
+
+| | full redundancy, s | p99 of seconds 2 to 6, ms | slowest call, ms |
+|---|--:|---|--:|
+| 1 lane | 4.97 | 7.6, 4.9, 7.9, 5.8, 5.5 | 14 |
+| the homes' scheduling groups at nice 19 | 4.95 | 7.7, 5.6, 5.1, 5.4, 5.8 | 11 |
+| the homes' lanes with a time slice of 100 us | 4.86 | 30.3, 6.2, 4.7, 4.8, 3.5 | 46 |
+| a yield after each busy iteration | 4.81 | 11.5, 4.3, 4.6, 4.4, 3.9 | 17 |
+| the homes on CPUs of their own | 4.63 | 7.1, 4.0, 4.8, 4.9, 5.4 | 14 |
+| twice the ranges and arrays | 4.87 | 10.7, 8.3, 5.2, 4.8, 5.3 | 17 |
+| **2 lanes** | 3.71 | 10.0, 6.6, 5.4, 6.0, 5.2 | 17 |
+| 2 lanes, twice the ranges and arrays | 3.19 | 30.8, 8.5, 7.3, 6.0, 4.5 | 47 |
+| 1 lane, paused | | 6.4, 5.5, 8.8, 1.6 | 16 |
+
+**Wrong guess: that the tail was the signer's threads waiting behind the lanes.** No priority, yield or separate CPUs moved it beyond the noise, so none was kept.
+Timestamps in the load generator split each update at its read. By 100 ms, the reads' p99 was 2.3 to 2.6 ms and the commits' 3.0 to 4.2 ms before the pause, and about the same during a refill. So most of the "failure's" tail is the background load's.
+The kill adds a commit p99 of 5 to 8 ms for about 300 ms, in which three processes exit and start, and the cache array seals and refills. The end of a pause adds about as much while three cache members catch up. Neither was split further.
+
+The background load and the cold reads also took 5 cores of the ten surviving home enclaves while nothing refilled, which is half of one lane each. That is why a second lane helps, and why a refill of about 20 core-seconds took 5 s.
+The enclave chooses the count, because a host does not know the homes' size when it starts founders.
+
+A joiner's table is now backed from its first range on. Before, a restarted enclave started 64 such threads within half a second. That was not timed by itself.
+
+## The wakeups that remain
+
+A busy Zen 5 VM, 12 CPUs, 20,000 updates/s on sectors in memory, before the change below:
+
+| | wakeups/s per enclave | cores of 13 |
+|---|--:|--:|
+| cache members | 2,250 | 1.97 |
+| home enclaves | 340 | 0.38 |
+
+A cache member wakes once per round, which a commit needs. A home enclave woke three times per write-back: for the entry, for `commit` and for `stable`. The writers now send both notices at multiples of half their delay, so the homes share them.
+The scrub and the timers did not show in the profile.
+
+**Not built: acknowledging before the committed entries are applied.** Applying is about a tenth of a wakeup, 5 us, and deferring it needs a timer pass that costs nearly as much. The cells and labels of all entries are prefetched together instead.
+
+`perf record -p` charges its own timer to `finish_task_switch` at each switch. That is probably most of the 20% that [the earlier profile](shared-sessions.md#measurements) gave to it: a profile of all CPUs has about 1%.
