@@ -195,10 +195,9 @@ impl HostAgent {
 
     /// Returns this host's standbys that may serve `id`.
     fn iter_standbys(&self, id: SlotId) -> impl Iterator<Item = SocketAddr> {
-        let groups = self.plan.groups.iter();
-        let groups =
-            groups.filter(move |group| group.find_location(id).is_some_and(|slot| slot.host != self.name));
-        let standbys = groups.flat_map(|group| &group.standbys).filter(|standby| standby.host == self.name);
+        let standbys = self.plan.groups.iter().flat_map(move |group| {
+            group.standbys.iter().filter(move |standby| standby.host == self.name && group.may_serve(standby, id))
+        });
         standbys.map(|standby| standby.address)
     }
 

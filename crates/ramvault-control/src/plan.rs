@@ -5,6 +5,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ramvault_protocol::{Slot, SlotSet};
 use serde::{Deserialize, Serialize};
 
 pub const CONTROLLER_COUNT: usize = 5;
@@ -48,12 +49,15 @@ impl ArrayPlan {
 }
 
 /// Arrays, of any volumes, whose members share one enclave per slot.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Group {
     pub arrays: Vec<ArrayPlan>,
     pub slots: Vec<Location>,
     /// In the order of their use. Each serves one slot at a time, in any of `arrays`.
     pub standbys: Vec<Location>,
+    /// By the address of each domain-local standby, the slots of its failure domain. That domain has no capacity for
+    /// another slot.
+    pub domain_slots: BTreeMap<SocketAddr, SlotSet>,
 }
 
 impl Group {
@@ -65,6 +69,12 @@ impl Group {
     pub fn find_location(&self, id: SlotId) -> Option<&Location> {
         let array = self.arrays.iter().find(|array| array.index == id.array)?;
         self.slots.get(usize::from(id.slot)).filter(|_| usize::from(id.slot) < array.slot_count)
+    }
+
+    /// Returns whether the group has `id`, and `standby` may take it.
+    pub fn may_serve(&self, standby: &Location, id: SlotId) -> bool {
+        self.find_location(id).is_some_and(|slot| slot.host != standby.host)
+            && self.domain_slots.get(&standby.address).is_none_or(|slots| slots.contains(Slot(id.slot)))
     }
 
     /// Some hosts appear repeatedly.

@@ -48,6 +48,7 @@ fn create_plan(slot_counts: &[usize]) -> Plan {
             .map(|host| create_location(host, OWN_PORT))
             .collect(),
         standbys: (3..=6).map(|host| create_location(host, STANDBY_PORT)).collect(),
+        domain_slots: BTreeMap::new(),
     };
     Plan {
         generation: 1,

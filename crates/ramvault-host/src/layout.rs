@@ -21,6 +21,7 @@ use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemoryPlan, PrefillKind}
 use ramvault_transport::Address;
 pub(crate) use selection::ReportedLayouts;
 use serde::{Deserialize, Serialize};
+pub(crate) use standbys::is_zonal_tolerance;
 pub use standbys::{StandbyLayout, StandbyPolicy};
 pub use volumes::VolumeEntry;
 #[cfg(test)]

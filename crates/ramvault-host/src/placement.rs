@@ -4,6 +4,7 @@ mod additions;
 mod conversion;
 mod groups;
 mod rebalance;
+mod standbys;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ pub(crate) use conversion::{ConversionStep, CurrentArray, choose_conversion_step
 pub use groups::DEFAULT_ENCLAVE_LIMIT;
 pub(crate) use groups::{ArrayShape, GroupingPolicy, VolumePlan, plan_volume};
 pub(crate) use rebalance::{PlacedEnclave, plan_rebalance};
+pub(crate) use standbys::{StandbyDemand, place_standbys};
 
 /// A host and what it can still take.
 #[derive(Clone, Debug)]
@@ -144,8 +146,16 @@ impl Planner {
         siblings: &[Location],
         enclave_bytes: u64,
     ) -> Result<Location, PlacementError> {
-        let count_on_host =
-            |host: &Candidate| siblings.iter().filter(|other| other.host == host.name).count();
+        self.place_preferred_enclave(siblings, enclave_bytes, &[])
+    }
+
+    /// Like [`Self::place_enclave`]. `preferred_hosts` come before less loaded ones.
+    fn place_preferred_enclave(
+        &mut self,
+        siblings: &[Location],
+        enclave_bytes: u64,
+        preferred_hosts: &[String],
+    ) -> Result<Location, PlacementError> {
         let domain_limit = self.domain_limit;
         // Spreading an array comes before balancing load: it decides how many hosts can fail at once.
         let eligible =
@@ -153,9 +163,10 @@ impl Planner {
         let host = eligible
             .min_by_key(|host| match host.has_capacity(enclave_bytes) {
                 true => {
-                    (false, count_on_host(host), count_in_domain(siblings, host), host.enclave_count as u64)
+                    let spread = (count_on_host(siblings, host), count_in_domain(siblings, host));
+(false, spread, !preferred_hosts.contains(&host.name), host.enclave_count as u64)
                 }
-                false => (true, usize::from(host.is_at_enclave_limit()), 0, u64::MAX - host.free_bytes),
+                false => (true, (0, 0), host.is_at_enclave_limit(), u64::MAX - host.free_bytes),
             })
             .ok_or(PlacementError::DomainsFull { domain_limit })?;
         host.check_capacity(enclave_bytes)?;
@@ -181,6 +192,10 @@ pub(crate) fn merge_siblings(arrays: impl IntoIterator<Item = Vec<Location>>) ->
         }
     }
     merged.into_values().flatten().collect()
+}
+
+fn count_on_host(locations: &[Location], host: &Candidate) -> usize {
+    locations.iter().filter(|other| other.host == host.name).count()
 }
 
 fn count_in_domain(locations: &[Location], host: &Candidate) -> usize {

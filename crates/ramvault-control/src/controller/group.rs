@@ -84,16 +84,17 @@ impl<'a> GroupRound<'a> {
     }
 
     /// Returns the indexes of the standbys that can take `id`: only those that have its slot in other arrays, if any
-    /// does, so that the slot stays one enclave.
+    /// does, so that the slot stays one enclave. Domain-local ones come first, because the others can serve more slots.
     fn list_eligible_standbys(&self, id: SlotId, occupants: &[Option<u8>]) -> Vec<usize> {
         let is_eligible = |&index: &usize| {
-            let host = &self.group.standbys[index].host;
+            let standby @ Location { host, .. } = &self.group.standbys[index];
             occupants[index].is_none_or(|slot| slot == id.slot)
-                && *host != self.group.slots[usize::from(id.slot)].host
+                && self.group.may_serve(standby, id)
                 && self.hosts.get(host).is_some_and(|view| !view.is_drained && !view.slots.contains_key(&id))
         };
-        let (occupied, free): (Vec<_>, Vec<_>) =
+        let (occupied, mut free): (Vec<_>, Vec<_>) =
             (0..occupants.len()).filter(is_eligible).partition(|&index| occupants[index].is_some());
+        free.sort_by_key(|&index| !self.group.domain_slots.contains_key(&self.group.standbys[index].address));
         if occupied.is_empty() { free } else { occupied }
     }
 }

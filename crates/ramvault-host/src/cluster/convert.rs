@@ -81,7 +81,7 @@ impl Cluster {
         let plan = self.plan_groups(&layout, &status, options.members_per_enclave)?;
         let slots = list_pending_slots(&layout, &plan);
         for id in slots.keys() {
-            self.plan_margin(&layout, &status, id.array, &[id.slot], options.margin)?;
+            self.plan_leave_margin(&layout, &status, *id, options.margin)?;
         }
         self.distribute_builds(&layout, &status, |host| is_reachable(&status, &host.name))?;
         self.publish_layout(layout, &status);

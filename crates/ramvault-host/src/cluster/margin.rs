@@ -16,6 +16,11 @@ fn locate_remaining_slots(
     slot_hosts.filter_entries(|slot, _, _| !absent_slots.contains(&slot))
 }
 
+/// Returns the most slots, other than `id`, that one failure domain has.
+fn get_domain_margin(layout: &Layout, status: &ClusterStatus, id: SlotId) -> u8 {
+    status.find_largest_domain(&locate_remaining_slots(layout, status, id.array, &[id.slot])).1
+}
+
 /// Returns the margin for a slot that is empty or given up. Should its member vote after all, it must still be
 /// able to leave a healthy array, or the layout would never take effect.
 pub(super) fn get_attainable_margin(
@@ -24,12 +29,29 @@ pub(super) fn get_attainable_margin(
     id: SlotId,
     explicit: Option<u8>,
 ) -> u8 {
-    let (_, count) =
-        status.find_largest_domain(&locate_remaining_slots(layout, status, id.array, &[id.slot]));
-    explicit.unwrap_or(count).min(layout.arrays[id.array].get_max_leave_margin())
+    let margin = explicit.unwrap_or_else(|| get_domain_margin(layout, status, id));
+    margin.min(layout.arrays[id.array].get_max_leave_margin())
 }
 
 impl Cluster {
+    /// Returns the `leave_margin` for replacing the member of `id`, or refuses as [`Self::plan_margin`] does.
+    ///
+    /// A zonal array survives a domain only with all its members. By default, its voter therefore gets a margin with
+    /// which it cannot vacate its slot. It can still hand over to a filled successor, which takes no voter away.
+    pub(super) fn plan_leave_margin(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        id: SlotId,
+        explicit: Option<u8>,
+    ) -> Result<u8> {
+        let is_handover = explicit.is_none() && layout.is_zonal() && status.get_member(id).is_voter();
+        match is_handover && !self.deployment().local {
+            true => Ok(get_domain_margin(layout, status, id)),
+            false => self.plan_margin(layout, status, id.array, &[id.slot], explicit),
+        }
+    }
+
     /// Returns the margin for taking `slots` out of `array`, or refuses if even a healthy array lacks it.
     pub(super) fn plan_margin(
         &self,

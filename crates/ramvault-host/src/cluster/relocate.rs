@@ -55,6 +55,11 @@ impl<'a> TargetQueue<'a> {
 impl Cluster {
     /// Returns the number of moved slots. Running it again continues an interrupted move.
     pub fn move_slots(&self, options: &MoveOptions, progress: Progress) -> Result<usize> {
+        self.empty_host(options, true, progress)
+    }
+
+    /// Moves the source's slots. Unless `is_retired`, it then gets standbys like any other host.
+    pub(super) fn empty_host(&self, options: &MoveOptions, is_retired: bool, progress: Progress) -> Result<usize> {
         let _lock = self.hosts.lock_directory()?;
         let source = options.source.to_lowercase();
         let (status, layout) = (self.settle_source(&source)?, self.get_layout());
@@ -135,9 +140,9 @@ impl Cluster {
             true => self.wait_for_empty_host(&source, options.timeout)?,
             false => self.wait_for_abandoned_members(&source, options.timeout)?,
         }
-        self.refresh_standbys(None, Some(&source))?;
+        self.refresh_standbys(None, is_retired.then_some(&source))?;
         // A slot may have occupied one of the source's standbys before they were dropped.
-        if is_reachable(&status, &source) {
+        if is_retired && is_reachable(&status, &source) {
             self.wait_for_empty_host(&source, options.timeout)?;
         }
         Ok(slots.len())
@@ -275,7 +280,7 @@ impl Cluster {
                         format!("cannot move {id}, which does not answer but may hold its shards")
                     }),
                     false => self
-                        .plan_margin(&layout, &planned, id.array, &[id.slot], margin)
+                        .plan_leave_margin(&layout, &planned, id, margin)
                         .with_context(|| format!("cannot move {id}")),
                 }?;
                 layout.get_member_mut(id).host = host.to_owned();

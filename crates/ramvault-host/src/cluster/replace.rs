@@ -12,7 +12,7 @@ use super::commit::CONFLICT_MESSAGE;
 use super::margin::get_attainable_margin;
 use super::{Cluster, CrashLoopMonitor, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostReport, Request};
-use crate::{ArrayStatus, ClusterStatus, Layout, MemberState, SlotId, SlotStatus};
+use crate::{ArrayStatus, ClusterStatus, Layout, MemberState, PendingLeave, SlotId, SlotStatus};
 
 /// How long a successor may make no progress while its array receives messages that it cannot decode.
 const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -125,6 +125,21 @@ fn select_unnamed_voters(layout: &Layout, status: &ClusterStatus, release: Relea
     status.arrays.iter().filter_map(select_member).collect()
 }
 
+/// Fails if `member` may only hand over, and its host has no memory for the successor.
+fn check_successor_fits(layout: &Layout, member: &SlotStatus) -> Result<()> {
+    let (id, max_margin) = (member.get_id(), layout.arrays[member.array].get_max_leave_margin());
+    let is_refused = |leave: &PendingLeave| {
+        leave.successor.is_none() && leave.margin > max_margin && leave.margin == layout.get_leave_margin(id)
+    };
+    ensure!(
+        !(member.is_voter() && member.pending_leave.as_ref().is_some_and(is_refused)),
+        "host {} has no memory for a successor beside {id}, and without that member the array would not survive a \
+         failure domain; run the command again with --margin {max_margin} to accept that risk",
+        member.host
+    );
+    Ok(())
+}
+
 pub(super) fn check_min_release(status: &ClusterStatus, release: Release) -> Result<()> {
     let min_release = status.iter_members().map(|member| member.report.min_release).max().unwrap_or(0);
     ensure!(release >= min_release, "release {release} is retired: min_release is {min_release}");
@@ -186,14 +201,15 @@ impl Cluster {
                     for &id in &slots {
                         let join_margin =
                             self.plan_join_margin(&base, &status, status.get_member(id), margin);
-                        if join_margin.is_err() {
+                        let attainable_margin = get_attainable_margin(&layout, &status, id, margin);
+                        let leave_margin = match join_margin {
+                            Ok(_) => attainable_margin,
                             // A slot may have healed into another domain since the command began.
-                            self.plan_margin(&layout, &status, id.array, &[id.slot], margin)?;
-                        }
-                        let leave_margin = Some(get_attainable_margin(&layout, &status, id, margin));
+                            Err(_) => self.plan_leave_margin(&layout, &status, id, margin)?,
+                        };
                         let planned = layout.get_member_mut(id);
                         (planned.leave_margin, planned.join_margin) =
-                            (leave_margin, join_margin.ok().or(leave_margin));
+                            (Some(leave_margin), Some(join_margin.unwrap_or(attainable_margin)));
                     }
                     change(&mut layout, &slots, &status)?;
                     for id in slots {
@@ -219,6 +235,8 @@ impl Cluster {
             if pending.is_empty() && blockers.is_empty() {
                 return Ok(());
             }
+            let mut replaced = blockers.iter().filter(|member| !pending.contains(&member.get_id()));
+            replaced.try_for_each(|member| check_successor_fits(&base, member))?;
             crash_loops.check_members(blockers.iter().copied())?;
             joiners.check_progress(&status)?;
             if last_change.elapsed() >= timeout {

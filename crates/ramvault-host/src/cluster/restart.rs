@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 
 use super::commit::draw_backoff;
-use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
+use super::{Cluster, MoveOptions, POLL_INTERVAL, Progress, is_drained, is_reachable};
 use crate::control::{
     ChangeRequest, DrainedHost, HostClient, HostReport, LEASE_DURATION, Request, query_hosts,
 };
@@ -54,7 +54,11 @@ impl Cluster {
         progress: Progress,
     ) -> Result<()> {
         let client = &self.create_maintenance_client(name)?;
-        let (name, start) = (&client.host.name, Instant::now());
+        let name = &client.host.name;
+        if margin.is_none() {
+            self.move_slots_before_drain(name, timeout, progress)?;
+        }
+        let start = Instant::now();
         let (mut is_requested, mut must_back_off) = (false, false);
         let mut drained_slots = DrainedSlots::default();
         loop {
@@ -108,6 +112,19 @@ impl Cluster {
             }
             std::thread::sleep(POLL_INTERVAL);
         }
+    }
+
+    /// A zonal array survives a domain only with all its members, so those of the host hand over to other hosts.
+    fn move_slots_before_drain(&self, name: &str, timeout: Duration, progress: Progress) -> Result<()> {
+        let (status, layout) = (self.get_status(), self.get_layout());
+        if !layout.is_zonal() || self.deployment().local || is_drained(&status, name) {
+            return Ok(());
+        }
+        let Err(refusal) = self.plan_drain(&status, name, None) else { return Ok(()) };
+        let options =
+            MoveOptions { source: name.to_owned(), targets: Vec::new(), is_dead: false, margin: None, timeout };
+        self.plan_move(&options).with_context(|| format!("{refusal:#}. No other host can take its slots"))?;
+        self.empty_host(&options, false, progress).map(drop)
     }
 
     /// The machine may be off before the others' next heartbeat, and may lose its own files of the drain.

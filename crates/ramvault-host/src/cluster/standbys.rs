@@ -12,7 +12,7 @@ use super::capacity::{compute_member_bytes, describe_target, has_foreign_slot};
 use super::commit::CONFLICT_MESSAGE;
 use super::{Cluster, is_drained, is_reachable};
 use crate::control::{ChangeRequest, Request};
-use crate::placement::{Candidate, Planner, merge_siblings};
+use crate::placement::{Candidate, Planner, StandbyDemand, merge_siblings, place_standbys};
 use crate::status::Presence;
 use crate::{
     ArrayStatus, ClusterStatus, HostConfig, Layout, SlotHosts, StandbyLayout, StandbyPolicy, StandbyStatus,
@@ -32,6 +32,13 @@ impl StandbyOptions {
             grace_seconds: self.grace_seconds.unwrap_or(policy.grace_seconds),
         }
     }
+}
+
+/// A standby that has no address yet.
+struct NewStandby {
+    arrays: Vec<usize>,
+    host: String,
+    is_domain_local: bool,
 }
 
 /// The arrays of a placement group. They keep or drop a standby together, so any one's occupant counts for all.
@@ -75,12 +82,31 @@ impl<'a> Group<'a> {
         self.iter_statuses().any(|array| may_have_unseen_occupant(self.status, array, &standby.host))
     }
 
-    fn count_free_standbys(&self, layout: &Layout) -> usize {
+    /// `layout` has the standbys that must stay, and `base` also the free ones that it had before.
+    fn describe_demand(&self, base: &Layout, layout: &Layout) -> StandbyDemand {
+        let (status, standbys) = (self.status, self.get_standbys(layout));
         let is_free = |kept: &&StandbyLayout| {
             let is_match = |standby: &StandbyStatus| standby.address == kept.address && standby.is_free;
             self.iter_statuses().all(|array| array.standbys.iter().any(is_match))
         };
-        self.get_standbys(layout).iter().filter(is_free).count()
+        let locate_members = |&array: &usize| {
+            let slot_hosts = status.arrays[array].slot_hosts.clone();
+            status.charge_domains(&slot_hosts.filter_entries(|_, _, presence| presence != Presence::Standby))
+        };
+        let mut siblings = merge_siblings(self.strictest_arrays.iter().map(locate_members));
+        let charged = standbys.iter().filter(|standby| !standby.is_domain_local);
+        siblings.extend(charged.map(|standby| status.locate_host(&standby.host)));
+        let members = self.arrays.iter().map(|&array| &layout.arrays[array].members);
+        let members = members.max_by_key(|members| members.len()).into_iter().flatten();
+        let locate_standby = |standby: &StandbyLayout| (status.locate_host(&standby.host), standby.is_domain_local);
+        StandbyDemand {
+            enclave_bytes: self.enclave_bytes,
+            domain_limit: self.get_geometry(layout).loss_tolerance(),
+            slots: members.map(|member| status.locate_host(&member.host)).collect(),
+            siblings,
+            free_standbys: standbys.iter().filter(is_free).map(locate_standby).collect(),
+            previous_hosts: self.get_standbys(base).iter().map(|standby| standby.host.clone()).collect(),
+        }
     }
 }
 
@@ -96,7 +122,7 @@ impl Cluster {
         self.publish_layout(base.clone(), &status);
         let (layout, new_hosts) = self.plan_standbys(&base, &status, policy, None);
         let mut port_counts = BTreeMap::new();
-        new_hosts.iter().for_each(|(_, host)| *port_counts.entry(host.clone()).or_default() += 1);
+        new_hosts.iter().for_each(|new| *port_counts.entry(new.host.clone()).or_default() += 1);
         let peer_names = base.iter_members().map(|(_, member)| member.host.as_str());
         self.hosts.check_reachability(&port_counts, &peer_names.collect())?;
         self.commit_standbys(&base, layout, new_hosts, &status)?;
@@ -158,14 +184,14 @@ impl Cluster {
         hosts.map(|host| describe_standby_host(host, &member_bytes, &groups, layout, status)).collect()
     }
 
-    /// Returns `base` with the standbys that must stay, and the arrays and host of each further one.
+    /// Returns `base` with the standbys that must stay, and the further ones.
     fn plan_standbys(
         &self,
         base: &Layout,
         status: &ClusterStatus,
         standby_policy: StandbyPolicy,
         retired_host: Option<&str>,
-    ) -> (Layout, Vec<(Vec<usize>, String)>) {
+    ) -> (Layout, Vec<NewStandby>) {
         let mut layout = Layout { standby_policy, ..base.clone() };
         for group in Group::list_all(base, status) {
             let has_missing_member = group.iter_statuses().any(has_missing_member);
@@ -183,8 +209,16 @@ impl Cluster {
         self.remove_excess_standbys(base, &mut layout, status);
         let mut candidates = self.describe_available_hosts(&layout, status);
         candidates.retain(|host| Some(host.name.as_str()) != retired_host);
-        let new_hosts = place_standbys(&layout, &Group::list_all(&layout, status), candidates);
-        (layout, new_hosts)
+        let groups = Group::list_all(&layout, status);
+        let demands = groups.iter().map(|group| group.describe_demand(base, &layout)).collect();
+        let planner = Planner { candidates, domain_limit: 0 };
+        let placed = place_standbys(planner, demands, standby_policy.count, layout.is_zonal()).standbys;
+        let new_hosts = placed.into_iter().map(|standby| NewStandby {
+            arrays: groups[standby.group].arrays.clone(),
+            host: standby.host,
+            is_domain_local: standby.is_domain_local,
+        });
+        (layout, new_hosts.collect())
     }
 
     /// Gives each of `new_hosts` an address, and commits `layout` if it then differs from `base`.
@@ -192,7 +226,7 @@ impl Cluster {
         &self,
         base: &Arc<Layout>,
         mut layout: Layout,
-        new_hosts: Vec<(Vec<usize>, String)>,
+        new_hosts: Vec<NewStandby>,
         status: &ClusterStatus,
     ) -> Result<()> {
         // A group's standby keeps its address. Other free ones are reused, so that a full port range is no obstacle.
@@ -211,17 +245,17 @@ impl Cluster {
             dropped.iter().position(is_match).map(|index| dropped.remove(index).1.address)
         };
         let mut addresses: Vec<_> =
-            new_hosts.iter().map(|(arrays, host)| take_address(Some(arrays[0]), host)).collect();
+            new_hosts.iter().map(|new| take_address(Some(new.arrays[0]), &new.host)).collect();
         let mut missing_counts = BTreeMap::<String, usize>::new();
-        for (address, (_, host)) in addresses.iter_mut().zip(&new_hosts) {
+        for (address, NewStandby { host, .. }) in addresses.iter_mut().zip(&new_hosts) {
             *address = address.or_else(|| take_address(None, host));
             *missing_counts.entry(host.clone()).or_default() += usize::from(address.is_none());
         }
         missing_counts.retain(|_, count| *count > 0);
         let mut reserved = self.reserve_standby_addresses(&layout, status, missing_counts)?;
-        for (address, (arrays, host)) in addresses.into_iter().zip(new_hosts) {
+        for (address, NewStandby { arrays, host, is_domain_local }) in addresses.into_iter().zip(new_hosts) {
             let address = address.or_else(|| reserved.get_mut(&host)?.pop());
-            let standby = address.map(|address| StandbyLayout { host, address });
+            let standby = address.map(|address| StandbyLayout { host, address, is_domain_local });
             arrays.iter().for_each(|&array| layout.arrays[array].standbys.extend(standby.clone()));
         }
         if layout.has_same_plan(base) { Ok(()) } else { self.commit_layout(base, layout, status) }
@@ -382,17 +416,18 @@ impl Cluster {
                 (!must_stay(standby), is_new(standby), is_free(standby), has_charged_occupant(standby))
             });
             by_priority.retain(|standby| {
+                let charged_domain = get_domain(&standby.host).filter(|_| !standby.is_domain_local);
                 if must_stay(standby) {
-                    domains.extend(get_domain(&standby.host));
+                    domains.extend(charged_domain);
                     return true;
                 }
                 let has_domain_capacity = |domain: &&String| {
-                    list_domain_slots(standby).len() + domains.iter().filter(|other| *other == domain).count()
-                        < domain_limit
+                    let standby_count = domains.iter().filter(|other| *other == domain).count();
+                    standby.is_domain_local || list_domain_slots(standby).len() + standby_count < domain_limit
                 };
-                let Some(domain) = get_domain(&standby.host).filter(has_domain_capacity) else {
+                if get_domain(&standby.host).filter(has_domain_capacity).is_none() {
                     return false;
-                };
+                }
                 let is_uncharged = group.find_occupant(standby).is_none();
                 if let Some(candidate) = candidates.get_mut(&standby.host).filter(|_| is_uncharged) {
                     if !candidate.has_capacity(group.enclave_bytes) {
@@ -400,7 +435,7 @@ impl Cluster {
                     }
                     candidate.charge_enclave(group.enclave_bytes);
                 }
-                domains.push(domain);
+                domains.extend(charged_domain);
                 true
             });
             standbys.retain(|standby| by_priority.contains(standby));
@@ -445,37 +480,4 @@ fn describe_standby_host(
         }
     }
     candidate
-}
-
-/// Adds one standby per group and round, the cache array's first, so that no group gets a second before
-/// another has one.
-fn place_standbys(
-    layout: &Layout,
-    groups: &[Group],
-    candidates: Vec<Candidate>,
-) -> Vec<(Vec<usize>, String)> {
-    let list_siblings = |group: &Group| {
-        let status = group.status;
-        let locate_members = |&array: &usize| {
-            let slot_hosts = status.arrays[array].slot_hosts.clone();
-            status.charge_domains(&slot_hosts.filter_entries(|_, _, presence| presence != Presence::Standby))
-        };
-        let mut siblings = merge_siblings(group.strictest_arrays.iter().map(locate_members));
-        siblings.extend(group.get_standbys(layout).iter().map(|standby| status.locate_host(&standby.host)));
-        siblings
-    };
-    let mut siblings = Vec::from_iter(groups.iter().map(list_siblings));
-    let (mut planner, mut new_hosts) = (Planner { candidates, domain_limit: 0 }, Vec::new());
-    for round in 0..usize::from(layout.standby_policy.count) {
-        for (group, siblings) in groups.iter().zip(&mut siblings).rev() {
-            planner.domain_limit = group.get_geometry(layout).loss_tolerance();
-            if group.count_free_standbys(layout) <= round
-                && let Ok(location) = planner.place_enclave(siblings, group.enclave_bytes)
-            {
-                new_hosts.push((group.arrays.clone(), location.host.clone()));
-                siblings.push(location);
-            }
-        }
-    }
-    new_hosts
 }

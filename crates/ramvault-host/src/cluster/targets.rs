@@ -165,6 +165,7 @@ fn has_other_occupant(status: &ClusterStatus, slots: &[SlotId], address: SocketA
 }
 
 /// A standby that may be occupied counts even in its slot's own domain, because another slot may occupy it later.
+/// A domain-local one counts only as its slot.
 fn list_siblings(status: &ClusterStatus, array: usize, slot_hosts: SlotHosts) -> Vec<Location> {
     let charge_entries = |is_standby: bool| {
         status.charge_domains(
@@ -175,7 +176,7 @@ fn list_siblings(status: &ClusterStatus, array: usize, slot_hosts: SlotHosts) ->
     };
     let array = &status.arrays[array];
     let unseen =
-        array.standbys.iter().filter(|standby| may_have_unseen_occupant(status, array, &standby.host));
+        array.standbys.iter().filter(|standby| !standby.is_domain_local && may_have_unseen_occupant(status, array, &standby.host));
     let unseen = unseen.map(|standby| status.locate_host(&standby.host)).collect();
     [charge_entries(false), charge_entries(true), unseen].concat()
 }

@@ -52,9 +52,11 @@ impl Cluster {
                 .filter(|_| array.members[usize::from(id.slot)].release != release)
         };
         let outdated = layout.iter_members().filter(|&(id, member)| {
+            let may_vacate = layout.get_leave_margin(id) <= layout.arrays[id.array].get_max_leave_margin();
             member.certificate != *certificate
                 || find_outdated_occupancy(&status, id)
-                    .is_some_and(|segment| member.abandoned_join_segment != Some(segment))
+                    .is_some_and(|segment| {
+member.abandoned_join_segment != Some(segment) || (!may_vacate && options.margin.is_some())})
         });
         // No member can join a lost array, and a migration of the other arrays may need the new build. Its enclaves
         // never become empty, so their other arrays keep the old build too.
@@ -66,7 +68,7 @@ impl Cluster {
             outdated.map(|(id, _)| id).filter(|id| !lost_arrays.contains(&id.array)).collect();
         for member in status.iter_members().filter(|member| slots.contains(&member.get_id())) {
             if !is_empty(&status, member) {
-                self.plan_margin(&layout, &status, member.array, &[member.slot], options.margin)?;
+                self.plan_leave_margin(&layout, &status, member.get_id(), options.margin)?;
             }
         }
         self.directory().store_executable(build.executable())?;

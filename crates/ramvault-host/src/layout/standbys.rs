@@ -2,18 +2,29 @@
 //!
 //! The layout reserves each standby like one more member of its array, and any one slot of that array may use it.
 //! So every combination of them is within the limits of domains, memory and ports, and healing needs no new layout.
+//! A domain-local standby serves only the slots of its own failure domain, so it needs no capacity there.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-pub use ramvault_control::Location as StandbyLayout;
+use ramvault::Geometry;
 use ramvault_control::{ArrayPlan, Group, Location, Plan, select_controllers};
-use ramvault_protocol::MemoryPlan;
+use ramvault_protocol::{MemoryPlan, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{ArrayLayout, Deployment, Layout, MemberLayout};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandbyLayout {
+    pub host: String,
+    /// The advertised address.
+    pub address: SocketAddr,
+    /// It serves only the slots whose hosts are in its own failure domain. Set only if [`Layout::is_zonal`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_domain_local: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -31,7 +42,7 @@ impl Default for StandbyPolicy {
 }
 
 impl StandbyPolicy {
-    /// Three hosts that die at once can take three members and three standbys of an array.
+    /// Three hosts that die at once can take three members and three standbys of an array of 10+3.
     pub const MAX_COUNT: u8 = 6;
     pub const MAX_GRACE_SECONDS: u32 = 86_400;
 
@@ -63,26 +74,49 @@ impl ArrayLayout {
     }
 }
 
+/// Returns whether home arrays with this `loss_tolerance` are meant for three or four failure domains, which they fill.
+pub(crate) fn is_zonal_tolerance(loss_tolerance: usize) -> bool {
+    loss_tolerance > Geometry::STANDARD.loss_tolerance()
+}
+
 impl Layout {
+    /// See [`is_zonal_tolerance`]. No layout of release 0.3.0 is zonal.
+    pub(crate) fn is_zonal(&self) -> bool {
+        is_zonal_tolerance(self.get_first_array().1.genesis.geometry.loss_tolerance())
+    }
+
     /// `deployment` gives the failure domains over which the controllers are spread.
     pub(crate) fn create_plan(&self, deployment: &Deployment) -> Plan {
         let convert_member =
             |member: &MemberLayout| Location { host: member.host.clone(), address: member.address };
+        let convert_standby =
+            |standby: &StandbyLayout| Location { host: standby.host.clone(), address: standby.address };
+        let domains = BTreeMap::from_iter(
+            deployment.hosts.iter().map(|host| (host.name.as_str(), host.domain.as_str())),
+        );
+        // This host's `hosts.toml` may lack a new host. The arrays enforce the domain limit in any case.
+        let may_share_domain = |first: &str, second: &str| {
+            domains.get(first).zip(domains.get(second)).is_none_or(|(first, second)| first == second)
+        };
         let create_group = |indexes: Vec<usize>| {
             let arrays = indexes.iter().map(|&index| &self.arrays[index]);
             let widest = arrays.max_by_key(|array| array.members.len()).expect("a group has an array");
             let describe_array =
                 |index: usize| ArrayPlan { index, slot_count: self.arrays[index].members.len() };
+            let list_domain_slots = |standby: &StandbyLayout| {
+                let slots = (0..=u8::MAX).zip(&widest.members);
+                let slots = slots.filter(|(_, member)| may_share_domain(&member.host, &standby.host));
+                (standby.address, slots.map(|(slot, _)| Slot(slot)).collect())
+            };
+            let domain_local = widest.standbys.iter().filter(|standby| standby.is_domain_local);
             Group {
                 arrays: indexes.into_iter().map(describe_array).collect(),
                 slots: widest.members.iter().map(convert_member).collect(),
-                standbys: widest.standbys.clone(),
+                standbys: widest.standbys.iter().map(convert_standby).collect(),
+                domain_slots: domain_local.map(list_domain_slots).collect(),
             }
         };
         let groups = Vec::from_iter(self.list_groups().into_iter().map(create_group));
-        let domains = BTreeMap::from_iter(
-            deployment.hosts.iter().map(|host| (host.name.as_str(), host.domain.as_str())),
-        );
         let controllers = select_controllers(&groups, |host| domains.get(host).copied());
         Plan {
             generation: self.generation,

@@ -8,7 +8,8 @@ use std::num::NonZeroUsize;
 use ramvault_enclave::MAX_TABLE_BYTES;
 use ramvault_enclave::control::MAX_MEMBERS;
 
-use super::{Candidate, Location, PlacementError, Planner};
+use super::{Candidate, Location, PlacementError, Planner, StandbyDemand, place_standbys};
+use crate::layout::is_zonal_tolerance;
 use crate::{SlotId, StandbyPolicy};
 
 /// A Nitro machine runs 4 enclaves, and an upgrade needs one of them.
@@ -154,22 +155,20 @@ fn place_groups(
 
 /// Returns whether the hosts' enclave limits leave each group all the standbys that its failure domains permit.
 fn has_standby_capacity(
-    mut planner: Planner,
+    planner: Planner,
     shapes: &[ArrayShape],
     groups: &[Vec<usize>],
-    mut placed: Vec<Vec<Location>>,
+    placed: Vec<Vec<Location>>,
 ) -> bool {
-    for _ in 0..StandbyPolicy::MAX_COUNT {
-        for (arrays, siblings) in groups.iter().zip(&mut placed).rev() {
-            planner.domain_limit = get_domain_limit(shapes, arrays);
-            match planner.place_enclave(siblings, 0) {
-                Ok(location) => siblings.push(location),
-                Err(PlacementError::TooManyEnclaves { .. }) => return false,
-                Err(_) => (),
-            }
-        }
-    }
-    true
+    let create_demand = |(arrays, slots): (&Vec<usize>, Vec<Location>)| StandbyDemand {
+        domain_limit: get_domain_limit(shapes, arrays),
+        siblings: slots.clone(),
+        slots,
+        ..StandbyDemand::default()
+    };
+    let demands = groups.iter().zip(placed).map(create_demand).collect();
+    let is_zonal = is_zonal_tolerance(shapes[0].domain_limit);
+    !place_standbys(planner, demands, StandbyPolicy::MAX_COUNT, is_zonal).is_incomplete
 }
 
 /// Plans a volume whose last array in `shapes` is the cache array.

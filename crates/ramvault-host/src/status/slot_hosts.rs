@@ -19,6 +19,8 @@ pub(crate) enum Presence {
     Unknown,
     /// An enclave of the slot occupies a standby of the host.
     Standby,
+    /// Likewise, for a domain-local one. No slot of another domain can follow it there.
+    LocalStandby,
     /// The layout gives the host the slot, or the host still runs it after a move.
     Member,
 }
@@ -49,12 +51,12 @@ impl SlotHosts {
                     }
                     is_located = true;
                 }
-                let is_standby = array.find_standby(answer).is_some();
-                slot_hosts.add_host(
-                    slot,
-                    &answer.host,
-                    if is_standby { Presence::Standby } else { Presence::Member },
-                );
+                let presence = match array.find_standby(answer) {
+                    Some(standby) if standby.is_domain_local => Presence::LocalStandby,
+                    Some(_) => Presence::Standby,
+                    None => Presence::Member,
+                };
+                slot_hosts.add_host(slot, &answer.host, presence);
             }
             // The layout names neither the host that a slot was moved from, nor that of a standby that it has dropped.
             // An array's first members, of segment 0, did not start on standbys.
@@ -164,13 +166,14 @@ impl ClusterStatus {
         arrays.find_map(|(index, array)| self.find_overfull_domain(index, array))
     }
 
-    /// Any slot can occupy a standby with no command, so each standby counts as one more member.
+    /// Any slot can occupy a standby with no command, so each counts as one more member, unless it is domain-local.
     fn find_overfull_domain(&self, index: usize, array: &ArrayStatus) -> Option<String> {
         let limit = array.loss_tolerance + (array.members.len() - array.count_healthy()) as i32;
         let members = array.slot_hosts.clone().filter_entries(|_, _, presence| presence == Presence::Member);
         let mut locations = self.charge_domains(&members);
         let member_domain = find_most_frequent_domain(&locations);
-        locations.extend(array.standbys.iter().map(|standby| self.locate_host(&standby.host)));
+        let standbys = array.standbys.iter().filter(|standby| !standby.is_domain_local);
+locations.extend(standbys.map(|standby| self.locate_host(&standby.host)));
         let checks = [
             (member_domain, "members", "`ramvault move` a host's slots out of it"),
             (find_most_frequent_domain(&locations), "members and standbys", "run `ramvault assign-standbys`"),

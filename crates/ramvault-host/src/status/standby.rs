@@ -12,6 +12,9 @@ use crate::{ArrayLayout, SlotId, StandbyLayout};
 pub struct StandbyStatus {
     pub host: String,
     pub address: SocketAddr,
+    /// It serves only the slots of its own failure domain.
+    #[serde(default)]
+    pub is_domain_local: bool,
     /// Its host answers, has a layout and is not drained, and nothing occupies its port.
     pub is_free: bool,
     /// The slot whose enclave runs there, as a member or while it fills.
@@ -51,6 +54,7 @@ pub(super) fn describe_standbys(
         StandbyStatus {
             host: standby.host.clone(),
             address: standby.address,
+            is_domain_local: standby.is_domain_local,
             is_free: occupant.is_none() && hosts.iter().any(is_available),
             slot: occupant.map(|answer| answer.slot),
             layout_host_crash_loop_cause: occupant.and_then(|answer| {
@@ -117,12 +121,13 @@ impl ClusterStatus {
             members.extend(array.members.iter().filter(|member| {
                 let count = host_counts.entry(&member.host).or_insert(0);
                 *count += 1;
-                *count
-                    > array
-                        .standbys
-                        .iter()
-                        .filter(|standby| standby.is_free && standby.host != member.host)
-                        .count()
+                let get_domain = |host: &str| self.locate_host(host).domain;
+                let is_usable = |standby: &&StandbyStatus| {
+                    standby.is_free
+                        && standby.host != member.host
+                        && (!standby.is_domain_local || get_domain(&standby.host) == get_domain(&member.host))
+                };
+                *count > array.standbys.iter().filter(is_usable).count()
             }));
         }
         members

@@ -20,6 +20,8 @@ const UNNAMED_VOTER_OBSTACLE: &str = "it has no successor, and no command has na
 pub(super) struct LeavePolicy {
     array_id: ArrayId,
     margin: u8,
+    /// The most that a handover needs. A higher `margin` forbids only a leave without a successor.
+    max_margin: u8,
     /// The occupancy that may end before its successor has filled.
     vacating_join_segment: Option<u64>,
 }
@@ -30,7 +32,8 @@ impl LeavePolicy {
         // On the same host, the supervisor decides whether a successor fits beside the member.
         let needs_successor = member.host != host_name && member.prefill == Some(PrefillKind::Successor);
         let vacating_join_segment = member.abandoned_join_segment.filter(|_| !needs_successor);
-        Self { array_id, margin: layout.get_leave_margin(id), vacating_join_segment }
+        let max_margin = layout.arrays[id.array].get_max_leave_margin();
+Self { array_id, margin: layout.get_leave_margin(id), max_margin, vacating_join_segment }
     }
 }
 
@@ -65,7 +68,10 @@ impl SlotTable {
             true if !is_permitted => Some(UNNAMED_VOTER_OBSTACLE.to_owned()),
             _ => self.find_build_obstacle(slot).or_else(|| self.find_site_obstacle(slot)),
         };
-        let margin = policy.map_or(UNATTAINABLE_MARGIN, |policy| policy.margin);
+        let margin = policy.map_or(UNATTAINABLE_MARGIN, |policy| match successor {
+            Some(_) => policy.margin.min(policy.max_margin),
+            None => policy.margin,
+        });
         Some(PendingLeave { cause, margin, obstacle, successor })
     }
 

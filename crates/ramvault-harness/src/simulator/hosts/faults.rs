@@ -17,6 +17,8 @@ const MAX_MESSAGE_DELAY: Duration = Duration::from_secs(4);
 enum Fault {
     PowerOff,
     PowerOffDomain,
+    /// The domain is cut off, and reboots before it is connected again.
+    IsolateDomain,
     Isolate,
     CrashEnclave,
     PauseEnclave,
@@ -31,9 +33,10 @@ enum Fault {
     EraseVolume,
 }
 
-const FAULT_WEIGHTS: [(Fault, usize); 14] = [
+const FAULT_WEIGHTS: [(Fault, usize); 15] = [
     (Fault::PowerOff, 5),
     (Fault::PowerOffDomain, 1),
+    (Fault::IsolateDomain, 1),
     (Fault::Isolate, 3),
     (Fault::CrashEnclave, 2),
     (Fault::PauseEnclave, 2),
@@ -52,6 +55,8 @@ const FAULT_WEIGHTS: [(Fault, usize); 14] = [
 pub(super) enum Repair {
     PowerOn(usize),
     Reconnect(usize),
+    /// Ends an isolation by a power cut, unless the machine has become needed again.
+    Reboot(usize),
     Resume(usize, u16),
     StartDaemon(usize),
     /// Reboots the machine if it has no enclave, and otherwise cancels its drain.
@@ -69,7 +74,7 @@ impl Simulation {
         self.cluster.trace(format_args!("{fault:?} h{index} port {port:?}"));
         match (fault, port) {
             (Fault::PowerOff, _) if self.can_lose(&machine_nodes) => self.power_off(index),
-            (Fault::PowerOffDomain, _) => {
+            (Fault::PowerOffDomain | Fault::IsolateDomain, _) => {
                 let domain = self.machines[index].domain;
                 let indexes = Vec::from_iter(
                     (0..self.machines.len()).filter(|&other| self.machines[other].domain == domain),
@@ -77,7 +82,15 @@ impl Simulation {
                 if self
                     .can_lose(&Vec::from_iter(indexes.iter().flat_map(|&other| self.list_nodes(other, None))))
                 {
-                    indexes.into_iter().for_each(|other| self.power_off(other));
+                    self.coverage.add("domain_outages", 1);
+                    for other in indexes {
+                        if matches!(fault, Fault::PowerOffDomain) {
+                            self.power_off(other);
+                        } else {
+                            self.machines[other].is_isolated = true;
+                            self.schedule_repair(Repair::Reboot(other));
+                        }
+                    }
                 }
             }
             (Fault::Isolate, _) if self.can_lose(&machine_nodes) => {
@@ -224,6 +237,12 @@ impl Simulation {
                 self.start_daemon(index);
             }
             Repair::Reconnect(index) => self.machines[index].is_isolated = false,
+            Repair::Reboot(index) => {
+                if self.machines[index].is_isolated && self.can_lose(&self.list_nodes(index, None)) {
+                    self.power_off(index);
+                }
+                self.machines[index].is_isolated = false;
+            }
             Repair::Resume(index, port) => {
                 self.machines[index].paused_ports.remove(&port);
                 let nodes = self.list_nodes(index, Some(port));

@@ -31,9 +31,11 @@ use super::{Cluster, ClusterConfig, Coverage, Envelope, NodeId, ReadValue, RunOp
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_ENCLAVE_COUNT: usize = 4;
 const SECTOR_COUNT: u32 = 4;
-/// Data and parity counts. The last is that of three zones.
-const GEOMETRIES: [(usize, usize); 5] = [(4, 1), (4, 2), (6, 2), (10, 3), (10, 5)];
-const PATHS: [&str; 13] = [
+/// Data and parity counts. The last two are those of four and three zones.
+const GEOMETRIES: [(usize, usize); 6] = [(4, 1), (4, 2), (6, 2), (10, 3), (10, 4), (10, 5)];
+const PATHS: [&str; 15] = [
+    "domain_local_standbys",
+    "domain_outages",
     "standby_swaps",
     "standby_returns",
     "standby_cancellations",

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ramvault_codec::Geometry;
 use ramvault_control::{ArrayPlan, Group, Location, Plan, SlotId, select_controllers};
+use ramvault_protocol::{Slot, SlotSet};
 
 use super::machine::{Machine, format_host, parse_host};
 use super::{MAX_ENCLAVE_COUNT, Simulation};
@@ -27,16 +28,27 @@ struct Planner<'a> {
 
 impl Planner<'_> {
     fn count_in_domain(&self, group: usize, domain: usize) -> usize {
-        let hosts = self.plan.groups[group].iter_hosts();
-        hosts.filter(|host| self.machines[parse_host(host)].domain == domain).count()
+        let Group { slots, standbys, domain_slots, .. } = &self.plan.groups[group];
+        let charged = slots.iter().chain(standbys).filter(|other| !domain_slots.contains_key(&other.address));
+        charged.filter(|location| self.get_domain(location) == domain).count()
     }
 
-    /// Returns a new location for `group`, on a machine that `is_allowed` accepts.
+    fn get_domain(&self, location: &Location) -> usize {
+        self.machines[parse_host(&location.host)].domain
+    }
+
+    /// Returns a new location for `group`, on a machine that `is_allowed` accepts, in a domain with capacity.
     fn draw_location(&mut self, group: usize, is_allowed: impl Fn(usize) -> bool) -> Option<Location> {
+        let has_capacity =
+            |index: &usize| self.count_in_domain(group, self.machines[*index].domain) < self.domain_limit;
+        let indexes = Vec::from_iter((0..self.machines.len()).filter(has_capacity));
+        self.draw_address(|index| indexes.contains(&index) && is_allowed(index))
+    }
+
+    fn draw_address(&mut self, is_allowed: impl Fn(usize) -> bool) -> Option<Location> {
         let has_capacity = |&index: &usize| {
             let hosts = self.plan.groups.iter().flat_map(Group::iter_hosts);
             hosts.filter(|&host| parse_host(host) == index).count() < MAX_PLANNED_COUNT
-                && self.count_in_domain(group, self.machines[index].domain) < self.domain_limit
                 && is_allowed(index)
         };
         let index = self.random.try_choose(&Vec::from_iter((0..self.machines.len()).filter(has_capacity)))?;
@@ -48,13 +60,30 @@ impl Planner<'_> {
         })
     }
 
+    /// Gives each domain-local standby of `group` the slots that its domain has now.
+    fn update_domain_slots(&mut self, group: usize) {
+        let Group { slots, standbys, domain_slots, .. } = &self.plan.groups[group];
+        let list_slots = |standby: &Location| {
+            let own = (0..).zip(slots).filter(|(_, slot)| self.get_domain(slot) == self.get_domain(standby));
+            (standby.address, own.map(|(slot, _)| Slot(slot)).collect())
+        };
+        let domain_local = standbys.iter().filter(|standby| domain_slots.contains_key(&standby.address));
+        self.plan.groups[group].domain_slots = domain_local.map(list_slots).collect();
+    }
+
     fn finish_plan(mut self) -> Plan {
         for group in (0..MAX_STANDBY_COUNT).flat_map(|_| 0..self.plan.groups.len()).collect::<Vec<_>>() {
             if self.plan.groups[group].standbys.len() < MAX_STANDBY_COUNT {
-                let standby = self.draw_location(group, |index| !self.machines[index].is_off);
+                let is_on = |index: usize| !self.machines[index].is_off;
+                let standby = self.draw_location(group, is_on).or_else(|| {
+                    let standby = self.draw_address(is_on)?;
+                    self.plan.groups[group].domain_slots.insert(standby.address, SlotSet::default());
+                    Some(standby)
+                });
                 self.plan.groups[group].standbys.extend(standby);
             }
         }
+        (0..self.plan.groups.len()).for_each(|group| self.update_domain_slots(group));
         let domains = Vec::from_iter(self.machines.iter().map(|machine| machine.domain.to_string()));
         self.plan.controllers =
             select_controllers(&self.plan.groups, |host| Some(&domains[parse_host(host)]));
@@ -65,9 +94,9 @@ impl Planner<'_> {
 pub(super) fn draw_deployment(random: &mut Random, geometry: Geometry) -> (Vec<Machine>, Plan) {
     let (slot_count, domain_limit) = (geometry.slot_count(), geometry.loss_tolerance());
     let group_count = random.draw_in_range(1..=if slot_count < 10 { 3 } else { 2 });
-    let domain_count = slot_count.div_ceil(domain_limit) + random.choose(&[0, 1, 1, 2, 3]);
+    let domain_count = slot_count.div_ceil(domain_limit) + random.choose(&[0, 0, 1, 1, 2, 3]);
     let min_machine_count = (domain_limit * group_count).div_ceil(MAX_PLANNED_COUNT);
-    let machine_count = domain_count * (min_machine_count + random.choose(&[0, 0, 1]));
+    let machine_count = domain_count * (min_machine_count + random.choose(&[0, 1]));
     let machines =
         (0..machine_count).map(|index| Machine { domain: index % domain_count, ..Machine::default() });
     let machines = Vec::from_iter(machines);
@@ -82,7 +111,7 @@ pub(super) fn draw_deployment(random: &mut Random, geometry: Geometry) -> (Vec<M
     for group in 0..group_count {
         let arrays = array_indexes.by_ref().take(planner.random.draw_in_range(1..=2));
         let arrays = arrays.map(|index| ArrayPlan { index, slot_count }).collect();
-        planner.plan.groups.push(Group { arrays, slots: Vec::new(), standbys: Vec::new() });
+        planner.plan.groups.push(Group { arrays, ..Group::default() });
         for _ in 0..slot_count {
             let location = planner.draw_location(group, |_| true).expect("every domain has enough machines");
             planner.plan.groups[group].slots.push(location);
@@ -122,6 +151,7 @@ impl Simulation {
         if let Some(standby) = occupied {
             // As in `move --dead`.
             planner.plan.groups[group].standbys.retain(|other| other != standby);
+            planner.plan.groups[group].domain_slots.remove(&standby.address);
             planner.plan.groups[group].slots[slot] = standby.clone();
         } else if may_move {
             let source = planner.plan.groups[group].slots.remove(slot);
@@ -147,7 +177,7 @@ impl Simulation {
         let (group, slot_count) = (plan.groups.len(), plan.groups[0].slots.len());
         let mut planner = self.create_planner(plan.clone());
         planner.plan.groups.iter_mut().for_each(|group| group.standbys.clear());
-        planner.plan.groups.push(Group { arrays: Vec::new(), slots: Vec::new(), standbys: Vec::new() });
+        planner.plan.groups.push(Group::default());
         for _ in 0..slot_count {
             let location = planner.draw_location(group, |_| true)?;
             planner.plan.groups[group].slots.push(location);

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ramvault_control::SlotId;
-use ramvault_protocol::Role;
+use ramvault_control::{Location, SlotId};
+use ramvault_protocol::{Role, Slot};
 
 use super::machine::format_host;
 use super::{MAX_ENCLAVE_COUNT, Simulation};
@@ -76,9 +76,16 @@ impl Simulation {
                 });
             let location = locations
                 .find(|(location, _)| location.host == host && location.address.port() == member.port);
-            let Some((_, is_standby)) = location else {
+            let Some((&Location { address, .. }, is_standby)) = location else {
                 panic!("unplanned enclave: {host} runs {id} at port {}", member.port)
             };
+            let groups = self.plans.iter().flat_map(|plan| &plan.groups);
+            let domain_slots = Vec::from_iter(groups.filter_map(|group| group.domain_slots.get(&address)));
+            assert!(
+                !is_standby || domain_slots.is_empty() || domain_slots.iter().any(|slots| slots.contains(Slot(id.slot))),
+                "foreign slot: {host} runs {id} at the domain-local standby {address}"
+            );
+            self.coverage.add("domain_local_standbys", (is_standby && !domain_slots.is_empty()).into());
             self.coverage.add("shared_standbys", (is_shared && is_standby).into());
         }
         assert!(

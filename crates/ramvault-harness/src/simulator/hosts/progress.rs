@@ -78,7 +78,7 @@ impl Simulation {
                     .get(&id)
                     .is_some_and(|member| self.cluster.get_status(member.node).is_domain_full);
                 !machine.is_off
-                    && standby.host != group.slots[usize::from(id.slot)].host
+                    && group.may_serve(standby, id)
                     && !is_refused
                     && machine
                         .members
