@@ -196,7 +196,10 @@ impl HostAgent {
     /// Returns this host's standbys that may serve `id`.
     fn iter_standbys(&self, id: SlotId) -> impl Iterator<Item = SocketAddr> {
         let standbys = self.plan.groups.iter().flat_map(move |group| {
-            group.standbys.iter().filter(move |standby| standby.host == self.name && group.may_serve(standby, id))
+            group
+                .standbys
+                .iter()
+                .filter(move |standby| standby.host == self.name && group.may_serve(standby, id))
         });
         standbys.map(|standby| standby.address)
     }

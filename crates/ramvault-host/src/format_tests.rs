@@ -152,10 +152,12 @@ fn a_layout_change_is_small_and_applies_only_to_its_own_base() {
     let mut base = Layout::clone(&cluster.get_layout());
     let mut layout = Layout { generation: base.generation + 1, ..base.clone() };
     layout.arrays[1].members[4].host = "other".to_owned();
+    base.spare_addresses.insert("retired".to_owned(), layout.arrays[0].members[0].address);
+    layout.spare_addresses.insert("other".to_owned(), layout.arrays[0].members[1].address);
     layout.host_keys.insert("other".to_owned(), keyring.get_current_keys().control_key);
     keyring.sign_layout(&mut layout).unwrap();
     let bytes = serde_json::to_vec(&crate::layout::LayoutChange::new(&base, &layout).unwrap()).unwrap();
-    assert!(3 * bytes.len() < serde_json::to_vec(&layout).unwrap().len());
+    assert!(10 * bytes.len() < serde_json::to_vec(&layout).unwrap().len());
     let apply_change = |base: &Layout| {
         serde_json::from_slice::<crate::layout::LayoutChange>(&bytes).unwrap().apply_to(base, &keyring)
     };

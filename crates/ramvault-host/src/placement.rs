@@ -164,7 +164,7 @@ impl Planner {
             .min_by_key(|host| match host.has_capacity(enclave_bytes) {
                 true => {
                     let spread = (count_on_host(siblings, host), count_in_domain(siblings, host));
-(false, spread, !preferred_hosts.contains(&host.name), host.enclave_count as u64)
+                    (false, spread, !preferred_hosts.contains(&host.name), host.enclave_count as u64)
                 }
                 false => (true, (0, 0), host.is_at_enclave_limit(), u64::MAX - host.free_bytes),
             })

@@ -1,13 +1,15 @@
 //! Single-decree Paxos for each generation of the layout, with no I/O (journal/layout-agreement.md).
 //!
 //! Commands propose. The hosts of the preceding generation's first array accept, with one vote for each of its
-//! slots. So the acceptors depend on no `hosts.toml`, and a failure domain has at most 3 of the 13 votes.
+//! slots. So the acceptors depend on no `hosts.toml`, and one failure domain has at most a third of the votes.
 
+mod compact_phase;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
+pub(crate) use compact_phase::CompactPhase;
 use serde::{Deserialize, Serialize};
 
 use crate::Layout;
@@ -50,6 +52,25 @@ pub(crate) struct Acceptor {
     pub is_recovering: bool,
 }
 
+/// An [`Acceptor`] without its layout.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ballots {
+    base_generation: u64,
+    promised: Ballot,
+    accepted: Option<Ballot>,
+}
+
+impl Ballots {
+    /// Returns whether a vote in `phase` on the generation after `base` is still stored.
+    pub fn has_vote(&self, base: &Layout, phase: &Phase) -> bool {
+        let has_ballot = match phase {
+            Phase::Prepare(ballot) => self.promised == *ballot,
+            Phase::Accept(proposal) => self.accepted == Some(proposal.ballot),
+        };
+        has_ballot && self.base_generation == base.generation
+    }
+}
+
 impl Acceptor {
     pub fn new_recovering() -> Self {
         Self { is_recovering: true, ..Self::default() }
@@ -81,15 +102,9 @@ impl Acceptor {
         }
     }
 
-    /// Returns whether a vote in `phase` on the generation after `base` is still stored.
-    pub fn has_vote(&self, base: &Layout, phase: &Phase) -> bool {
-        let has_ballot = match phase {
-            Phase::Prepare(ballot) => self.promised == *ballot,
-            Phase::Accept(proposal) => {
-                self.accepted.as_ref().is_some_and(|own| own.ballot == proposal.ballot)
-            }
-        };
-        has_ballot && self.base_generation == base.generation
+    pub fn get_ballots(&self) -> Ballots {
+        let accepted = self.accepted.as_ref().map(|proposal| proposal.ballot);
+        Ballots { base_generation: self.base_generation, promised: self.promised, accepted }
     }
 
     /// Takes over the highest votes of `peers`, if they include every majority that `own_name` was part of.

@@ -66,7 +66,9 @@ impl Simulation {
         let request_votes = |phase| (0..HOST_COUNT).filter_map(|index| request_vote(index, &phase)).collect();
         let confirm_votes = |phase: &Phase, names: &[String]| {
             let has_vote = |name: &&String| {
-                self.acceptors.borrow()[name.parse::<usize>().unwrap()].has_vote(&self.base, phase)
+                self.acceptors.borrow()[name.parse::<usize>().unwrap()]
+                    .get_ballots()
+                    .has_vote(&self.base, phase)
             };
             names.iter().filter(has_vote).cloned().collect()
         };

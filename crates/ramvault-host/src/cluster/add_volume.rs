@@ -1,6 +1,6 @@
 //! Adds a volume to a deployment: starts its founders beside the running members, and then commits one generation.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::Path;
 
@@ -11,7 +11,9 @@ use ramvault_protocol::MemoryPlan;
 
 use super::commit::CONFLICT_MESSAGE;
 use super::compatibility::check_host_releases;
-use super::create::{PlannedEnclave, count_new_enclaves, create_arrays, explain_placement_error};
+use super::create::{
+    PlannedEnclave, count_new_enclaves, create_arrays, explain_placement_error, iter_planned_placements,
+};
 use super::host_set::DirectoryLock;
 use super::rounds::check_slot_hosts;
 use super::{Cluster, HostSet, Progress, VolumeOptions, is_drained, is_reachable, load_layout, save_layout};
@@ -84,7 +86,7 @@ impl Cluster {
         let has_base = |host: &HostConfig| has_generation(&status, &host.name, base.generation);
         let (layout, creation_id) =
             hosts.run_with_claim(Some(base.generation), &has_base, |creation_id| {
-                hosts.check_reachability(&new_counts, &BTreeSet::new())?;
+                hosts.check_reachability(&new_counts, iter_planned_placements(&enclaves))?;
                 self.distribute_builds(&base, &status, |host| new_counts.contains_key(&host.name))?;
                 let founders = hosts.start_founders(certificate, &enclaves, creation_id, progress)?;
                 let credential = hosts.create_credential(&addition.options, certificate, &founders)?;

@@ -1,15 +1,18 @@
 //! Decides the next generation of the layout with the hosts, and publishes it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
 
 use super::{Cluster, STATUS_TIMEOUT, is_reachable};
-use crate::agreement::{Acceptor, Ballot, BallotOutcome, Phase, Vote, is_acceptor, run_ballot};
+use crate::agreement::{
+    Acceptor, Ballot, BallotOutcome, Ballots, CompactPhase, Phase, Vote, is_acceptor, run_ballot,
+};
 use crate::control::{
-    ChangeRequest, ChannelError, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts,
+    ChangeRequest, ChannelError, HostClient, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts,
 };
 use crate::layout::LayoutChange;
 use crate::{ClusterStatus, HostStatus, Layout};
@@ -123,22 +126,17 @@ impl Cluster {
             .hosts
             .iter()
             .filter(|host| host.error.is_none() && host.layout_generation < Some(layout.generation));
-        // Another release may serialize the layout differently. `status` may predate `base`, so its generation tells
-        // nothing here.
-        let takes_change = |host: &HostStatus| {
-            host.layout_generation.is_some() && host.version.as_deref() == Some(env!("CARGO_PKG_VERSION"))
-        };
-        let receivers = BTreeMap::from_iter(lagging.map(|host| (host.name.clone(), takes_change(host))));
+        let receivers = BTreeMap::from_iter(lagging.map(|host| (host.name.clone(), accepts_changes(host))));
         let clients = self.hosts.create_clients(|host| receivers.contains_key(&host.name));
         let change = LayoutChange::new(&base, &layout).map(Arc::new);
         query_hosts(clients, REQUEST_TIMEOUT, move |client| {
             let change = change.clone().filter(|_| receivers[&client.host.name]);
-            match change.map(|change| client.send_request::<()>(Request::ApplyLayoutChange { change })) {
-                // The host would delay the whole layout for as long again.
-                Some(Err(error)) if error.is::<ChannelError>() => Err(error),
-                Some(Ok(())) => Ok(()),
-                _ => client.send_request(Request::ApplyLayout { layout: layout.clone(), creation_id: None }),
-            }
+            let request = Request::ApplyLayout { layout: layout.clone(), creation_id: None };
+            send_compact_request::<()>(
+                client,
+                change.map(|change| Request::ApplyLayoutChange { change }),
+                request,
+            )
         });
     }
 
@@ -155,7 +153,8 @@ impl Cluster {
             layout.iter_mut().try_for_each(|layout| self.hosts.keyring.sign_layout(Arc::make_mut(layout)))?;
             let mut errors = Vec::new();
             let request_votes = |phase| self.request_votes(base, phase, status, &mut errors);
-            let confirm_votes = |phase: &Phase, names: &[String]| self.confirm_votes(base, phase, names);
+            let confirm_votes =
+                |phase: &Phase, names: &[String]| self.confirm_votes(base, phase, status, names);
             match run_ballot(base, ballot, layout.clone(), request_votes, confirm_votes) {
                 BallotOutcome::Undecided => return Ok(None),
                 BallotOutcome::Decided(decided) => {
@@ -194,10 +193,16 @@ impl Cluster {
             .hosts
             .create_clients(|host| is_acceptor(base, &host.name) && is_reachable(status, &host.name));
         let mut votes = Vec::new();
+        let (compact, compact_hosts) = (CompactPhase::new(base, &phase), list_change_receivers(status));
         let request = ChangeRequest::CastVote { base: base.clone(), phase };
         let timeout = compute_vote_timeout(base, clients.len());
         let results = query_hosts(clients, timeout, move |client| {
-            Ok((client.host.name.clone(), client.send_request(Request::Change(request.clone()))?))
+            let compact = compact.clone().filter(|_| compact_hosts.contains(&client.host.name));
+            let compact = compact.map(|phase| Request::Change(ChangeRequest::CastCompactVote(phase)));
+            Ok((
+                client.host.name.clone(),
+                send_compact_request(client, compact, Request::Change(request.clone()))?,
+            ))
         });
         for result in results {
             match result.and_then(|(name, vote)| Ok((name, self.check_vote(base, vote)?))) {
@@ -209,13 +214,24 @@ impl Cluster {
     }
 
     /// Returns those of `names` that still have their vote in `phase`.
-    fn confirm_votes(&self, base: &Layout, phase: &Phase, names: &[String]) -> Vec<String> {
+    fn confirm_votes(
+        &self,
+        base: &Layout,
+        phase: &Phase,
+        status: &ClusterStatus,
+        names: &[String],
+    ) -> Vec<String> {
         let clients = self.hosts.create_clients(|host| names.contains(&host.name));
         let timeout = compute_vote_timeout(base, clients.len());
-        let results = query_hosts(clients, timeout, |client| {
-            Ok((client.host.name.clone(), client.send_request::<Acceptor>(Request::GetVotes)?))
+        let compact_hosts = list_change_receivers(status);
+        let results = query_hosts(clients, timeout, move |client| {
+            let ballots = match compact_hosts.contains(&client.host.name) {
+                true => client.send_request::<Ballots>(Request::GetBallots)?,
+                false => client.send_request::<Acceptor>(Request::GetVotes)?.get_ballots(),
+            };
+            Ok((client.host.name.clone(), ballots))
         });
-        let confirmed = results.into_iter().flatten().filter(|(_, acceptor)| acceptor.has_vote(base, phase));
+        let confirmed = results.into_iter().flatten().filter(|(_, ballots)| ballots.has_vote(base, phase));
         confirmed.map(|(name, _)| name).collect()
     }
 
@@ -233,6 +249,30 @@ impl Cluster {
             }
             preempted => preempted,
         })
+    }
+}
+
+/// Another release may serialize a layout differently. A status may predate the base of a change, so the host's
+/// generation tells nothing here.
+fn accepts_changes(host: &HostStatus) -> bool {
+    host.layout_generation.is_some() && host.version.as_deref() == Some(env!("CARGO_PKG_VERSION"))
+}
+
+fn list_change_receivers(status: &ClusterStatus) -> BTreeSet<String> {
+    status.hosts.iter().filter(|host| accepts_changes(host)).map(|host| host.name.clone()).collect()
+}
+
+/// Sends `whole` only if the host refuses `compact`, as when it has another base.
+fn send_compact_request<T: DeserializeOwned>(
+    client: &HostClient,
+    compact: Option<Request>,
+    whole: Request,
+) -> Result<T> {
+    match compact.map(|request| client.send_request(request)) {
+        // The host would delay `whole` for as long again.
+        Some(Err(error)) if error.is::<ChannelError>() => Err(error),
+        Some(Ok(response)) => Ok(response),
+        _ => client.send_request(whole),
     }
 }
 

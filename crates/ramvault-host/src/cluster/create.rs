@@ -129,6 +129,11 @@ pub(super) fn count_new_enclaves(enclaves: &[PlannedEnclave]) -> BTreeMap<String
     counts
 }
 
+/// Returns the array and the host of each slot.
+pub(super) fn iter_planned_placements(enclaves: &[PlannedEnclave]) -> impl Iterator<Item = (usize, &str)> {
+    enclaves.iter().flat_map(|(host, enclave)| enclave.slots.iter().map(move |id| (id.array, host.as_str())))
+}
+
 pub(super) fn explain_placement_error(error: PlacementError) -> anyhow::Error {
     match error {
         PlacementError::TooManyEnclaves { enclave_count, .. } => anyhow!(
@@ -213,7 +218,7 @@ impl Cluster {
         }
         let (enclave_counts, is_shared) = (count_new_enclaves(&enclaves), policy.is_shared());
         let (layout, creation_id) = hosts.run_with_claim(None, &|_| true, |creation_id| {
-            hosts.check_reachability(&enclave_counts, &Default::default())?;
+            hosts.check_reachability(&enclave_counts, iter_planned_placements(&enclaves))?;
             directory.store_executable(build.executable())?;
             if options.import_source.is_some() {
                 hosts.check_version_6_build(build.certificate(), "--import-from")?;

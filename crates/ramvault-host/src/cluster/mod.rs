@@ -30,7 +30,7 @@ mod unlisted_hosts;
 mod upgrade;
 mod volumes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
@@ -52,7 +52,7 @@ pub use upgrade::UpgradeOptions;
 
 use crate::files::save_json_with_checksum;
 use crate::placement::Candidate;
-use crate::status::{STATUS_TIMEOUT, StatusSources};
+use crate::status::{ReportCache, STATUS_TIMEOUT, StatusSources};
 use crate::system::subtract_host_reserve;
 use crate::{ClusterDirectory, ClusterStatus, Deployment, HostConfig, Layout, SlotId, SlotStatus};
 
@@ -74,6 +74,16 @@ pub struct Cluster {
     /// The hosts of the slots that ran on standbys in the last status.
     standby_hosts: Mutex<BTreeMap<SlotId, String>>,
     first_refresh: Once,
+    reports: Arc<Mutex<ReportCache>>,
+}
+
+/// Makes the status ask all hosts again when it is dropped.
+struct StatusScope<'a>(&'a Mutex<ReportCache>);
+
+impl Drop for StatusScope<'_> {
+    fn drop(&mut self) {
+        self.0.lock().scope = None;
+    }
 }
 
 impl Cluster {
@@ -105,6 +115,7 @@ impl Cluster {
             layout: Mutex::new(layout),
             standby_hosts: Mutex::default(),
             first_refresh: Once::new(),
+            reports: Arc::default(),
         }
     }
 
@@ -152,10 +163,21 @@ impl Cluster {
         newer.flatten().into_iter().for_each(|newer| drop(self.adopt_layout(newer)));
     }
 
+    /// Makes [`Self::get_status`] ask only `hosts`, the acceptors, and the hosts that share an array with `hosts`.
+    /// The other hosts keep their last reports, so the caller must change no array of theirs.
+    fn limit_status_scope(&self, hosts: &BTreeSet<&str>) -> StatusScope<'_> {
+        let layout = self.get_layout();
+        let arrays = layout.arrays.iter().filter(|array| array.iter_hosts().any(|host| hosts.contains(host)));
+        let peers = arrays.chain([layout.get_first_array().1]).flat_map(|array| array.iter_hosts());
+        self.reports.lock().scope = Some(peers.chain(hosts.iter().copied()).map(str::to_owned).collect());
+        StatusScope(&self.reports)
+    }
+
     fn collect_status(&self) -> ClusterStatus {
         let sources = StatusSources {
             clients: self.hosts.create_clients(|_| true),
             own_host: None,
+            reports: self.reports.clone(),
             layout: self.get_layout(),
         };
         let status = sources.collect_status(|reports| {

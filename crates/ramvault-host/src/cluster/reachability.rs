@@ -6,27 +6,55 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 
 use super::HostSet;
-use crate::HostConfig;
 use crate::control::{HostClient, HostReport, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts};
 use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure};
 use crate::status::STATUS_TIMEOUT;
+use crate::{HostConfig, Layout};
 
 /// What each host must reach, by the name of the host that listens.
 type Targets = BTreeMap<String, Vec<Probe>>;
 
+/// By host, the hosts with which it shares an array. No others ever connect to its enclaves.
+type Peers = BTreeMap<String, BTreeSet<String>>;
+
+impl Layout {
+    /// Returns the array and the host of each slot.
+    pub(super) fn iter_placements(&self) -> impl Iterator<Item = (usize, &str)> {
+        self.iter_members().map(|(id, member)| (id.array, member.host.as_str()))
+    }
+}
+
+/// Omits the arrays that have no host of `new_slot_counts`.
+fn collect_peers<'a>(
+    new_slot_counts: &BTreeMap<String, usize>,
+    placements: impl Iterator<Item = (usize, &'a str)>,
+) -> Peers {
+    let mut arrays = BTreeMap::<usize, BTreeSet<&str>>::new();
+    placements.for_each(|(array, host)| _ = arrays.entry(array).or_default().insert(host));
+    let mut peers = Peers::new();
+    for hosts in BTreeSet::from_iter(arrays.into_values()) {
+        if hosts.iter().any(|&host| new_slot_counts.contains_key(host)) {
+            for &host in &hosts {
+                let others = hosts.iter().filter(|&&other| other != host).map(|&other| other.to_owned());
+                peers.entry(host.to_owned()).or_default().extend(others);
+            }
+        }
+    }
+    peers
+}
+
 impl HostSet {
-    /// Fails unless the hosts of `new_slot_counts` and those of `peer_names` reach the ports that the former will
-    /// give their new slots, and the former reach the running members of the latter.
+    /// Fails unless the peers of each host of `new_slot_counts` reach the ports that it will give its new slots, and
+    /// it reaches their running members. `placements` has each array with each of its present and future hosts.
     ///
     /// A host that does not answer takes no part.
-    pub(super) fn check_reachability(
+    pub(super) fn check_reachability<'a>(
         &self,
         new_slot_counts: &BTreeMap<String, usize>,
-        peer_names: &BTreeSet<&str>,
+        placements: impl Iterator<Item = (usize, &'a str)>,
     ) -> Result<()> {
-        let clients = self.create_clients(|host| {
-            new_slot_counts.contains_key(&host.name) || peer_names.contains(host.name.as_str())
-        });
+        let peers = Arc::new(collect_peers(new_slot_counts, placements));
+        let clients = self.create_clients(|host| peers.contains_key(&host.name));
         if clients.len() < 2 {
             return Ok(());
         }
@@ -45,12 +73,12 @@ impl HostSet {
         };
         let result = open_ports(new_slot_counts.clone())
             .and_then(|ports| {
-                self.probe_targets(|host| probers.contains(&host.name), ports.into_iter().collect())
+                self.probe_targets(|host| probers.contains(&host.name), &peers, ports.into_iter().collect())
             })
             .and_then(|()| {
                 probe_lasting_members(
                     members,
-                    |targets| self.probe_targets(is_target, targets),
+                    |targets| self.probe_targets(is_target, &peers, targets),
                     || list_probers_and_voters(clients.clone()).1,
                 )
             });
@@ -58,10 +86,15 @@ impl HostSet {
         result.and(closed.map(drop))
     }
 
-    fn probe_targets(&self, is_prober: impl Fn(&HostConfig) -> bool, targets: Targets) -> Result<()> {
-        let targets = Arc::new(targets);
+    fn probe_targets(
+        &self,
+        is_prober: impl Fn(&HostConfig) -> bool,
+        peers: &Arc<Peers>,
+        targets: Targets,
+    ) -> Result<()> {
+        let peers = peers.clone();
         let results = query_hosts(self.create_clients(is_prober), REQUEST_TIMEOUT, move |client| {
-            probe_from_host(client, &targets)
+            probe_from_host(client, &peers[&client.host.name], &targets)
         });
         let failures: Vec<_> = results.into_iter().filter_map(Result::err).collect();
         let Some(first) = failures.first() else { return Ok(()) };
@@ -85,7 +118,9 @@ fn list_probers_and_voters(clients: Vec<HostClient>) -> (BTreeSet<String>, Targe
     for (name, report) in reports.into_iter().flatten() {
         probers.insert(name.clone());
         let voters = report.slots.iter().filter(|slot| slot.is_voter());
-        members.insert(name, voters.map(|slot| Probe { address: slot.address, greeting: None }).collect());
+        let addresses = BTreeSet::from_iter(voters.map(|slot| slot.address));
+        members
+            .insert(name, addresses.into_iter().map(|address| Probe { address, greeting: None }).collect());
     }
     (probers, members)
 }
@@ -111,8 +146,8 @@ fn probe_lasting_members(
     Ok(())
 }
 
-fn probe_from_host(client: &HostClient, targets: &Targets) -> Result<()> {
-    let others = targets.iter().filter(|(name, _)| **name != client.host.name);
+fn probe_from_host(client: &HostClient, peers: &BTreeSet<String>, targets: &Targets) -> Result<()> {
+    let others = peers.iter().filter_map(|name| targets.get_key_value(name));
     let probes: Vec<_> =
         others.flat_map(|(name, probes)| probes.iter().map(move |probe| (name, *probe))).collect();
     for batch in probes.chunks(MAX_PROBE_COUNT) {
@@ -135,6 +170,14 @@ mod tests {
         let probes =
             ports.iter().map(|&port| Probe { address: ([127, 0, 0, 1], port).into(), greeting: None });
         Targets::from([("h0".to_owned(), probes.collect())])
+    }
+
+    #[test]
+    fn only_hosts_that_share_an_array_with_a_new_slot_are_peers() {
+        let placements = [(0, "a"), (0, "b"), (1, "b"), (1, "c"), (2, "c"), (2, "d")];
+        let peers = collect_peers(&BTreeMap::from([("b".to_owned(), 1)]), placements.into_iter());
+        let peers = peers.iter().map(|(host, peers)| format!("{host}:{}", String::from_iter(peers.clone())));
+        assert_eq!(Vec::from_iter(peers), ["a:b", "b:ac", "c:b"]);
     }
 
     #[test]

@@ -38,8 +38,8 @@ impl Cluster {
         let mut targets = self.choose_rebalance_targets(&layout, &status, options)?;
         let (moves, mut port_counts) = (PlannedMove::list_all(&layout, &targets), BTreeMap::new());
         targets.iter().for_each(|target| *port_counts.entry(target.host.clone()).or_default() += 1);
-        let peer_names = layout.iter_members().map(|(_, member)| member.host.as_str());
-        self.hosts.check_reachability(&port_counts, &peer_names.collect())?;
+        let placements = layout.iter_placements().chain(targets.iter().flat_map(Target::iter_placements));
+        self.hosts.check_reachability(&port_counts, placements)?;
         self.distribute_builds(&layout, &status, |host| port_counts.contains_key(&host.name))?;
         self.publish_layout(layout.clone(), &status);
 

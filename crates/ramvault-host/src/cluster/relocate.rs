@@ -59,7 +59,12 @@ impl Cluster {
     }
 
     /// Moves the source's slots. Unless `is_retired`, it then gets standbys like any other host.
-    pub(super) fn empty_host(&self, options: &MoveOptions, is_retired: bool, progress: Progress) -> Result<usize> {
+    pub(super) fn empty_host(
+        &self,
+        options: &MoveOptions,
+        is_retired: bool,
+        progress: Progress,
+    ) -> Result<usize> {
         let _lock = self.hosts.lock_directory()?;
         let source = options.source.to_lowercase();
         let (status, layout) = (self.settle_source(&source)?, self.get_layout());
@@ -75,9 +80,12 @@ impl Cluster {
         let is_cut_off = status
             .iter_members()
             .any(|member| member.host == source && !member.disconnected_hosts.is_empty());
-        let peer_names = layout.iter_members().map(|(_, member)| member.host.as_str());
-        let peer_names = peer_names.chain([source.as_str()]).filter(|name| *name != source || !is_cut_off);
-        self.hosts.check_reachability(&port_counts, &peer_names.collect())?;
+        let placements = layout.iter_placements().chain(slots.iter().map(|id| (id.array, source.as_str())));
+        let placements = placements.chain(targets.iter().flat_map(Target::iter_placements));
+        self.hosts.check_reachability(
+            &port_counts,
+            placements.filter(|&(_, host)| host != source || !is_cut_off),
+        )?;
         let measurements: HashSet<_> =
             slots.iter().map(|&id| layout.get_member(id).certificate.measurement).collect();
         for measurement in measurements {
@@ -88,6 +96,8 @@ impl Cluster {
         }
         self.publish_layout(layout.clone(), &status);
 
+        let hosts = targets.iter().map(|target| target.host.as_str()).chain([source.as_str()]);
+        let scope = self.limit_status_scope(&hosts.collect());
         let mut move_enclave =
             |layout: &mut Layout, slots: &[SlotId], status: &ClusterStatus| -> Result<()> {
                 let host = queue.take_target(slots);
@@ -140,6 +150,7 @@ impl Cluster {
             true => self.wait_for_empty_host(&source, options.timeout)?,
             false => self.wait_for_abandoned_members(&source, options.timeout)?,
         }
+        drop(scope);
         self.refresh_standbys(None, is_retired.then_some(&source))?;
         // A slot may have occupied one of the source's standbys before they were dropped.
         if is_retired && is_reachable(&status, &source) {

@@ -121,8 +121,13 @@ impl Cluster {
             return Ok(());
         }
         let Err(refusal) = self.plan_drain(&status, name, None) else { return Ok(()) };
-        let options =
-            MoveOptions { source: name.to_owned(), targets: Vec::new(), is_dead: false, margin: None, timeout };
+        let options = MoveOptions {
+            source: name.to_owned(),
+            targets: Vec::new(),
+            is_dead: false,
+            margin: None,
+            timeout,
+        };
         self.plan_move(&options).with_context(|| format!("{refusal:#}. No other host can take its slots"))?;
         self.empty_host(&options, false, progress).map(drop)
     }

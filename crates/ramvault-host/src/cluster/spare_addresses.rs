@@ -28,20 +28,33 @@ impl HostSet {
     }
 }
 
+impl Layout {
+    pub(super) fn remove_unused_spare_addresses(&mut self) {
+        let used_hosts = BTreeSet::from_iter(self.arrays.iter().flat_map(|array| array.iter_hosts()));
+        self.spare_addresses.retain(|host, _| used_hosts.contains(host.as_str()));
+    }
+}
+
 impl Cluster {
+    /// Returns the hosts with members or standbys that `status` reached, and that have no spare address.
+    pub(super) fn list_hosts_without_spare(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+    ) -> BTreeSet<String> {
+        let hosts = layout.arrays.iter().flat_map(|array| array.iter_hosts());
+        let hosts =
+            hosts.filter(|&host| !layout.spare_addresses.contains_key(host) && is_reachable(status, host));
+        hosts.map(str::to_owned).collect()
+    }
+
     /// Commits a generation in which the hosts with members or standbys, and no others, have spare addresses,
     /// unless the layout needs no change. A host that `status` did not reach gets its address later.
     pub(super) fn assign_spare_addresses(&self, status: &ClusterStatus) -> Result<()> {
         let base = self.get_layout();
-        let used_hosts = BTreeSet::from_iter(base.arrays.iter().flat_map(|array| array.iter_hosts()));
-        let lacks_address = |host: &HostConfig| {
-            used_hosts.contains(host.name.as_str())
-                && !base.spare_addresses.contains_key(&host.name)
-                && is_reachable(status, &host.name)
-        };
-        let mut layout = Layout::clone(&base);
-        layout.spare_addresses.retain(|host, _| used_hosts.contains(host.as_str()));
-        layout.spare_addresses.extend(self.hosts.reserve_spare_addresses(lacks_address)?);
+        let (names, mut layout) = (self.list_hosts_without_spare(&base, status), Layout::clone(&base));
+        layout.remove_unused_spare_addresses();
+        layout.spare_addresses.extend(self.hosts.reserve_spare_addresses(|host| names.contains(&host.name))?);
         if layout.has_same_plan(&base) { Ok(()) } else { self.commit_layout(&base, layout, status) }
     }
 

@@ -98,7 +98,8 @@ impl<'a> Group<'a> {
         siblings.extend(charged.map(|standby| status.locate_host(&standby.host)));
         let members = self.arrays.iter().map(|&array| &layout.arrays[array].members);
         let members = members.max_by_key(|members| members.len()).into_iter().flatten();
-        let locate_standby = |standby: &StandbyLayout| (status.locate_host(&standby.host), standby.is_domain_local);
+        let locate_standby =
+            |standby: &StandbyLayout| (status.locate_host(&standby.host), standby.is_domain_local);
         StandbyDemand {
             enclave_bytes: self.enclave_bytes,
             domain_limit: self.get_geometry(layout).loss_tolerance(),
@@ -123,8 +124,9 @@ impl Cluster {
         let (layout, new_hosts) = self.plan_standbys(&base, &status, policy, None);
         let mut port_counts = BTreeMap::new();
         new_hosts.iter().for_each(|new| *port_counts.entry(new.host.clone()).or_default() += 1);
-        let peer_names = base.iter_members().map(|(_, member)| member.host.as_str());
-        self.hosts.check_reachability(&port_counts, &peer_names.collect())?;
+        let additions =
+            new_hosts.iter().flat_map(|new| new.arrays.iter().map(|&array| (array, new.host.as_str())));
+        self.hosts.check_reachability(&port_counts, base.iter_placements().chain(additions))?;
         self.commit_standbys(&base, layout, new_hosts, &status)?;
         self.update_spare_addresses(&status)?;
         // A host fetches a lost build only when a slot starts, and only if another host still has it.
@@ -251,6 +253,11 @@ impl Cluster {
             *address = address.or_else(|| take_address(None, host));
             *missing_counts.entry(host.clone()).or_default() += usize::from(address.is_none());
         }
+        // A host keeps only the ports of its last request, so that also has its spare address.
+        let mut spare_hosts = self.list_hosts_without_spare(&layout, status);
+        spare_hosts.extend(missing_counts.keys().cloned());
+        spare_hosts.retain(|host| layout.is_shared() && !layout.spare_addresses.contains_key(host));
+        spare_hosts.iter().for_each(|host| *missing_counts.entry(host.clone()).or_default() += 1);
         missing_counts.retain(|_, count| *count > 0);
         let mut reserved = self.reserve_standby_addresses(&layout, status, missing_counts)?;
         for (address, NewStandby { arrays, host, is_domain_local }) in addresses.into_iter().zip(new_hosts) {
@@ -258,6 +265,9 @@ impl Cluster {
             let standby = address.map(|address| StandbyLayout { host, address, is_domain_local });
             arrays.iter().for_each(|&array| layout.arrays[array].standbys.extend(standby.clone()));
         }
+        let take_spare = |host: String| reserved.get_mut(&host)?.pop().map(|address| (host, address));
+        layout.spare_addresses.extend(spare_hosts.into_iter().filter_map(take_spare));
+        layout.remove_unused_spare_addresses();
         if layout.has_same_plan(base) { Ok(()) } else { self.commit_layout(base, layout, status) }
     }
 
@@ -328,6 +338,7 @@ impl Cluster {
         }
         layout.generation = next_base.generation;
         // A new generation ends a host's reservations.
+        layout.spare_addresses.clone_from(&next_base.spare_addresses);
         for slots in layout.group_by_enclave(moved_ids) {
             let member = layout.get_member(slots[0]);
             if base.list_enclave_slots(member.address).is_empty() {

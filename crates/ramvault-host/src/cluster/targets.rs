@@ -18,6 +18,13 @@ pub(super) struct Target {
     pub host: String,
 }
 
+impl Target {
+    /// Returns each of its arrays with its host.
+    pub fn iter_placements(&self) -> impl Iterator<Item = (usize, &str)> {
+        self.slots.iter().map(|id| (id.array, self.host.as_str()))
+    }
+}
+
 /// The move of one enclave.
 pub struct PlannedMove {
     pub slots: Vec<SlotId>,
@@ -175,8 +182,10 @@ fn list_siblings(status: &ClusterStatus, array: usize, slot_hosts: SlotHosts) ->
         )
     };
     let array = &status.arrays[array];
-    let unseen =
-        array.standbys.iter().filter(|standby| !standby.is_domain_local && may_have_unseen_occupant(status, array, &standby.host));
+    let unseen = array
+        .standbys
+        .iter()
+        .filter(|standby| !standby.is_domain_local && may_have_unseen_occupant(status, array, &standby.host));
     let unseen = unseen.map(|standby| status.locate_host(&standby.host)).collect();
     [charge_entries(false), charge_entries(true), unseen].concat()
 }

@@ -54,9 +54,10 @@ impl Cluster {
         let outdated = layout.iter_members().filter(|&(id, member)| {
             let may_vacate = layout.get_leave_margin(id) <= layout.arrays[id.array].get_max_leave_margin();
             member.certificate != *certificate
-                || find_outdated_occupancy(&status, id)
-                    .is_some_and(|segment| {
-member.abandoned_join_segment != Some(segment) || (!may_vacate && options.margin.is_some())})
+                || find_outdated_occupancy(&status, id).is_some_and(|segment| {
+                    member.abandoned_join_segment != Some(segment)
+                        || (!may_vacate && options.margin.is_some())
+                })
         });
         // No member can join a lost array, and a migration of the other arrays may need the new build. Its enclaves
         // never become empty, so their other arrays keep the old build too.

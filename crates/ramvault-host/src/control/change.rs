@@ -7,7 +7,7 @@ use std::time::Duration;
 use ramvault_protocol::{ArrayId, Epoch, RecoverOrder};
 use serde::{Deserialize, Serialize};
 
-use crate::agreement::Phase;
+use crate::agreement::{CompactPhase, Phase};
 use crate::{Layout, SlotId};
 
 /// How long a claim or an unfinished drain outlasts the command that stopped renewing it.
@@ -18,6 +18,8 @@ pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(10);
 pub(crate) enum ChangeRequest {
     /// `Vote` on the generation after `base`, which a lagging host applies first.
     CastVote { base: Arc<Layout>, phase: Phase },
+    /// `Vote`: like `CastVote`, for a host whose layout is the base.
+    CastCompactVote(CompactPhase),
     /// `()`: takes or renews the exclusive right to create a volume on this host, whose layout must have
     /// `base_generation`.
     ClaimHost { creation_id: u64, base_generation: Option<u64> },

@@ -95,6 +95,8 @@ pub(crate) enum Request {
     ApplyLayoutChange { change: Arc<LayoutChange> },
     /// `Acceptor`: the host's votes on the next generation.
     GetVotes,
+    /// `Ballots`: those votes without a layout.
+    GetBallots,
     /// See [`ChangeRequest`].
     Change(ChangeRequest),
     /// `()`: passes the order to these slots' enclaves.
@@ -135,6 +137,7 @@ impl Request {
             Self::HasBuild { .. }
             | Self::GetBuild { .. }
             | Self::GetVotes
+            | Self::GetBallots
             | Self::GetHeartbeat
             | Self::OpenSession { .. } => Access::Peer,
             _ => Access::Change,

@@ -62,6 +62,8 @@ pub(super) struct Service {
     is_layout_unsaved: AtomicBool,
     /// The layout may be from a restored state file, so it permits no voter to leave.
     is_layout_unconfirmed: AtomicBool,
+    /// The last text of `hosts.toml` and its content.
+    parsed_deployment: Mutex<Option<(String, Arc<Deployment>)>>,
     acceptor: Mutex<Acceptor>,
     creation: Mutex<Creation>,
     drain: Mutex<Drain>,
@@ -97,6 +99,7 @@ impl Service {
             reservation: Default::default(),
             healing: Default::default(),
             sessions: sessions::Sessions::new(),
+            parsed_deployment: Mutex::default(),
             layout: Mutex::default(),
             is_layout_unsaved: AtomicBool::new(false),
             is_layout_unconfirmed: AtomicBool::new(false),
@@ -209,6 +212,7 @@ impl Service {
                 | Request::GetLayout { .. }
                 | Request::GetBuild { .. }
                 | Request::GetVotes
+                | Request::GetBallots
                 | Request::SurveyMembers { .. }
                 | Request::ProbePeer { .. }
                 | Request::GetRecentStatus
@@ -263,7 +267,7 @@ impl Service {
                 }))
             }
             Request::ListHosts => {
-                to_value(Vec::from_iter(self.load_deployment().hosts.into_iter().map(|host| host.name)))
+                to_value(Vec::from_iter(self.load_deployment().hosts.iter().map(|host| host.name.clone())))
             }
             Request::HasBuild { measurement } => to_value(self.directory.has_executable(measurement)),
             Request::InstallBuild => {
@@ -291,6 +295,7 @@ impl Service {
                 to_value(self.accept_layout(Arc::new(layout), None)?)
             }
             Request::GetVotes => to_value(&*self.acceptor.lock()),
+            Request::GetBallots => to_value(self.acceptor.lock().get_ballots()),
             Request::Change(request) => Ok(self.handle_change(request, volume_id)?),
             Request::RaiseMinRelease { slots, order } => {
                 self.supervisor.raise_min_release(&slots, &order);
@@ -308,6 +313,11 @@ impl Service {
     fn handle_change(&self, request: ChangeRequest, volume_id: Option<ArrayId>) -> Result<Value> {
         match request {
             ChangeRequest::CastVote { base, phase } => return Ok(to_value(self.cast_vote(base, phase)?)?),
+            ChangeRequest::CastCompactVote(phase) => {
+                let base = self.get_layout().context("the host has no layout")?;
+                let phase = phase.restore_phase(&base, &self.keyring)?;
+                return Ok(to_value(self.cast_vote(base, phase)?)?);
+            }
             ChangeRequest::RenewDrain { margins } => return Ok(self.renew_drain(margins)?.into()),
             ChangeRequest::GetInstanceId => return Ok(self.instance_id.into()),
             ChangeRequest::ClaimHost { creation_id, base_generation } => {

@@ -53,7 +53,8 @@ impl StandbyDemand {
     fn place_domain_local(&self, planner: &mut Planner, min_covered_count: usize) -> Option<Location> {
         let uncovered = self.list_uncovered_hosts();
         let standbys = Vec::from_iter(self.free_standbys.iter().map(|(standby, _)| standby.clone()));
-        let can_serve = |host: &Candidate, slot: &Location| slot.domain == host.domain && slot.host != host.name;
+        let can_serve =
+            |host: &Candidate, slot: &Location| slot.domain == host.domain && slot.host != host.name;
         let count_covered = |host: &Candidate| uncovered.iter().filter(|slot| can_serve(host, slot)).count();
         let eligible = planner.candidates.iter_mut().filter(|host| {
             host.has_capacity(self.enclave_bytes)
@@ -95,7 +96,11 @@ pub(crate) fn place_standbys(
             }
             planner.domain_limit = demand.domain_limit;
             let result = (!is_extra).then(|| {
-                planner.place_preferred_enclave(&demand.siblings, demand.enclave_bytes, &demand.previous_hosts)
+                planner.place_preferred_enclave(
+                    &demand.siblings,
+                    demand.enclave_bytes,
+                    &demand.previous_hosts,
+                )
             });
             let standby = match result {
                 Some(Ok(location)) => {

@@ -94,9 +94,13 @@ fn the_cache_array_gets_its_own_enclaves_only_beside_all_standbys() {
 
 #[test]
 fn every_host_of_three_or_four_zones_gets_standbys_in_its_zone() {
-    for (zone_count, parity, hosts_per_zone, expected) in
-        [(3, 5, 3, vec![65]), (3, 5, 4, vec![65]), (3, 5, 5, vec![64, 1]), (4, 4, 2, vec![65]), (4, 4, 3, vec![64, 1])]
-    {
+    for (zone_count, parity, hosts_per_zone, expected) in [
+        (3, 5, 3, vec![65]),
+        (3, 5, 4, vec![65]),
+        (3, 5, 5, vec![64, 1]),
+        (4, 4, 2, vec![65]),
+        (4, 4, 3, vec![64, 1]),
+    ] {
         let mut hosts = create_hosts((0..zone_count * hosts_per_zone).map(|index| (index % zone_count, GIB)));
         let shapes = vec![ArrayShape { slot_count: 10 + parity, domain_limit: parity, member_bytes: 1 }; 65];
         let plan = plan_volume(&shapes, &hosts, SHARED).unwrap();
@@ -114,7 +118,8 @@ fn every_host_of_three_or_four_zones_gets_standbys_in_its_zone() {
         let placed = place_standbys(planner, demands.clone(), 6, true);
         assert!(!placed.is_incomplete);
         for (group, demand) in demands.iter().enumerate() {
-            let charged = placed.standbys.iter().filter(|standby| standby.group == group && !standby.is_domain_local);
+            let charged =
+                placed.standbys.iter().filter(|standby| standby.group == group && !standby.is_domain_local);
             let locations = charged.map(|standby| locate_host(&standby.host)).chain(demand.slots.clone());
             let locations = Vec::from_iter(locations);
             assert!(hosts.iter().all(|host| count_in_domain(&locations, host) <= parity));

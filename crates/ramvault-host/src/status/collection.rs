@@ -11,6 +11,7 @@ use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use ramvault_enclave::control::PeerAnswer;
 
+use super::ReportCache;
 use super::volumes::list_volume_statuses;
 use super::{ArrayState, ArrayStatus, ClusterStatus, MemberState, SlotStatus};
 use crate::control::{HostClient, HostReport, Request, query_hosts};
@@ -40,6 +41,7 @@ pub(crate) struct StatusSources<'a> {
     pub clients: Vec<HostClient>,
     pub own_host: Option<&'a dyn OwnHost>,
     pub layout: Arc<Layout>,
+    pub reports: Arc<Mutex<ReportCache>>,
 }
 
 /// The answers of one round of requests.
@@ -111,9 +113,11 @@ impl StatusSources<'_> {
         let (report_time, own_report_time) = (last_report_time.clone(), last_report_time.clone());
         let (known_generation, (sender, receiver)) = (self.layout.generation, channel());
         let (known_layout, (voter_sender, voter_receiver)) = (self.layout.clone(), channel());
-        let own_sender = voter_sender.clone();
+        let (own_sender, cache) = (voter_sender.clone(), self.reports.clone());
         let request_report = move |client: &HostClient| {
-            let report = client.send_request::<HostReport>(Request::GetStatus { known_generation })?;
+            let report = ReportCache::get_report(&cache, &client.host.name, || {
+                client.send_request(Request::GetStatus { known_generation })
+            })?;
             *report_time.lock() = Instant::now();
             let voters = report.slots.iter().filter(|slot| slot.is_voter()).map(SlotStatus::get_id);
             sender.send((client.host.name.clone(), voters.collect())).ok();
@@ -151,10 +155,10 @@ impl StatusSources<'_> {
     }
 
     /// Hosts probe only the layout's addresses by themselves. `voters` yields each host that has reported, with its
-    /// voters' other addresses. Returns each host that cannot connect to one, with that address.
+    /// voters at other addresses. Returns each host that cannot connect to one, with that address.
     fn probe_unlisted_voters(
         &self,
-        voters: Receiver<(String, Vec<SocketAddr>)>,
+        voters: Receiver<(String, Vec<(usize, SocketAddr)>)>,
     ) -> Vec<(String, SocketAddr)> {
         let deadline = Instant::now() + STATUS_TIMEOUT;
         let get_timeout = || deadline.saturating_duration_since(Instant::now());
@@ -171,15 +175,24 @@ impl StatusSources<'_> {
         })
     }
 
+    /// Returns the clients of the hosts that have a member or a standby of `arrays`.
+    fn list_array_clients(&self, arrays: impl Iterator<Item = usize>) -> Vec<HostClient> {
+        let arrays = arrays.filter_map(|array| self.layout.arrays.get(array));
+        let names = BTreeSet::from_iter(arrays.flat_map(|array| array.iter_hosts()));
+        self.clients.iter().filter(|client| names.contains(client.host.name.as_str())).cloned().collect()
+    }
+
     fn probe_host(
         &self,
         name: &str,
-        addresses: &[SocketAddr],
+        voters: &[(usize, SocketAddr)],
         timeout: Duration,
     ) -> Vec<(String, SocketAddr)> {
+        let addresses = BTreeSet::from_iter(voters.iter().map(|&(_, address)| address));
         let (peer_name, ports) = (name.to_owned(), Vec::from_iter(addresses.iter().map(SocketAddr::port)));
-        let clients = self.clients.iter().filter(|client| client.host.name != name).cloned();
-        let results = query_hosts(clients.collect(), timeout, move |client| {
+        let mut clients = self.list_array_clients(voters.iter().map(|&(array, _)| array));
+        clients.retain(|client| client.host.name != name);
+        let results = query_hosts(clients, timeout, move |client| {
             let request = Request::ProbePeer { peer_name: peer_name.clone(), ports: ports.clone() };
             Ok((client.host.name.clone(), client.send_request::<BTreeSet<u16>>(request)?))
         });
@@ -212,9 +225,14 @@ impl StatusSources<'_> {
             return Vec::new();
         }
         let mut answers = self.own_host.map(|host| host.survey_members(&slots)).unwrap_or_default();
-        // A host whose report is late may only be waiting for its probe of a dead machine, so all are asked.
-        let results = query_hosts(self.clients.clone(), STATUS_TIMEOUT - SURVEY_DELAY, move |client| {
-            client.send_request::<Vec<(usize, PeerAnswer)>>(Request::SurveyMembers { slots: slots.clone() })
+        // A host whose report is late may only be waiting for its probe of a dead machine, so it is asked too.
+        let (clients, layout) =
+            (self.list_array_clients(slots.iter().map(|id| id.array)), self.layout.clone());
+        let results = query_hosts(clients, STATUS_TIMEOUT - SURVEY_DELAY, move |client| {
+            let is_own =
+                |id: &SlotId| layout.arrays[id.array].iter_hosts().any(|host| host == client.host.name);
+            let slots = slots.iter().copied().filter(is_own).collect();
+            client.send_request::<Vec<(usize, PeerAnswer)>>(Request::SurveyMembers { slots })
         });
         answers.extend(results.into_iter().flatten().flatten());
         answers
@@ -238,10 +256,11 @@ fn list_silent_slots(report: &HostReport) -> Vec<SlotId> {
     silent.map(SlotStatus::get_id).collect()
 }
 
-fn list_unlisted_voters(known_layout: &Layout, report: &HostReport) -> Vec<SocketAddr> {
+/// Returns the array and the address of each.
+fn list_unlisted_voters(known_layout: &Layout, report: &HostReport) -> Vec<(usize, SocketAddr)> {
     let layout = report.newer_layout.as_deref().unwrap_or(known_layout);
     let voters = report.slots.iter().filter(|slot| slot.is_voter() && !slot.is_address_listed(layout));
-    voters.map(|slot| slot.address).collect()
+    voters.map(|slot| (slot.array, slot.address)).collect()
 }
 
 fn join_thread<T>(thread: std::io::Result<thread::ScopedJoinHandle<'_, T>>) -> Result<T> {

@@ -173,7 +173,7 @@ impl ClusterStatus {
         let mut locations = self.charge_domains(&members);
         let member_domain = find_most_frequent_domain(&locations);
         let standbys = array.standbys.iter().filter(|standby| !standby.is_domain_local);
-locations.extend(standbys.map(|standby| self.locate_host(&standby.host)));
+        locations.extend(standbys.map(|standby| self.locate_host(&standby.host)));
         let checks = [
             (member_domain, "members", "`ramvault move` a host's slots out of it"),
             (find_most_frequent_domain(&locations), "members and standbys", "run `ramvault assign-standbys`"),

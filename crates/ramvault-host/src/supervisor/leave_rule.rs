@@ -33,7 +33,7 @@ impl LeavePolicy {
         let needs_successor = member.host != host_name && member.prefill == Some(PrefillKind::Successor);
         let vacating_join_segment = member.abandoned_join_segment.filter(|_| !needs_successor);
         let max_margin = layout.arrays[id.array].get_max_leave_margin();
-Self { array_id, margin: layout.get_leave_margin(id), max_margin, vacating_join_segment }
+        Self { array_id, margin: layout.get_leave_margin(id), max_margin, vacating_join_segment }
     }
 }
 

@@ -48,8 +48,7 @@ impl Planner<'_> {
     fn draw_address(&mut self, is_allowed: impl Fn(usize) -> bool) -> Option<Location> {
         let has_capacity = |&index: &usize| {
             let hosts = self.plan.groups.iter().flat_map(Group::iter_hosts);
-            hosts.filter(|&host| parse_host(host) == index).count() < MAX_PLANNED_COUNT
-                && is_allowed(index)
+            hosts.filter(|&host| parse_host(host) == index).count() < MAX_PLANNED_COUNT && is_allowed(index)
         };
         let index = self.random.try_choose(&Vec::from_iter((0..self.machines.len()).filter(has_capacity)))?;
         self.port_count += 1;

@@ -82,7 +82,9 @@ impl Simulation {
             let groups = self.plans.iter().flat_map(|plan| &plan.groups);
             let domain_slots = Vec::from_iter(groups.filter_map(|group| group.domain_slots.get(&address)));
             assert!(
-                !is_standby || domain_slots.is_empty() || domain_slots.iter().any(|slots| slots.contains(Slot(id.slot))),
+                !is_standby
+                    || domain_slots.is_empty()
+                    || domain_slots.iter().any(|slots| slots.contains(Slot(id.slot))),
                 "foreign slot: {host} runs {id} at the domain-local standby {address}"
             );
             self.coverage.add("domain_local_standbys", (is_standby && !domain_slots.is_empty()).into());

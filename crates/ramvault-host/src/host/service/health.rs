@@ -233,6 +233,7 @@ impl Service {
         let sources = StatusSources {
             clients: peers.filter(|client| peer_names.contains(client.host.name.as_str())).collect(),
             own_host: Some(self),
+            reports: Default::default(),
             layout: layout.clone(),
         };
         // Recent reports do not probe a member at an address that the layout omits.

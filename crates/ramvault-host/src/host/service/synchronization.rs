@@ -99,9 +99,17 @@ impl Service {
         }
     }
 
-    /// Reads `hosts.toml` again, so that a new host needs no restart here.
-    pub(super) fn load_deployment(&self) -> Deployment {
-        Deployment::load(&self.directory.get_deployment_path()).unwrap_or_else(|_| self.deployment.clone())
+    /// Reads `hosts.toml` again, so that a new host needs no restart here. It parses only a changed file, because
+    /// every host calls this every few seconds, and the file lists all hosts.
+    pub(super) fn load_deployment(&self) -> Arc<Deployment> {
+        let text = std::fs::read_to_string(self.directory.get_deployment_path()).unwrap_or_default();
+        let mut parsed = self.parsed_deployment.lock();
+        parsed.take_if(|(previous, _)| *previous != text);
+        let parse_text = || {
+            let deployment = Deployment::parse(&text).unwrap_or_else(|_| self.deployment.clone());
+            (text, Arc::new(deployment))
+        };
+        parsed.get_or_insert_with(parse_text).1.clone()
     }
 
     pub(super) fn create_client(&self, host: &HostConfig) -> HostClient {
@@ -111,8 +119,8 @@ impl Service {
 
     /// Returns a client for each other host.
     pub fn create_peer_clients(&self) -> Vec<HostClient> {
-        let hosts = self.load_deployment().hosts;
-        hosts
+        self.load_deployment()
+            .hosts
             .iter()
             .filter(|host| host.name != self.config.name)
             .map(|host| self.create_client(host))
