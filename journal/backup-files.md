@@ -23,8 +23,29 @@ The host owns the backup disk. [restore.md](restore.md) covers what the volume d
 | Are trailing zeros trimmed | | No. The file size would depend on the content, for a gain that depends on the application |
 | Which key does `backup-key` make | Classic or post-quantum | Post-quantum: the `age` crate deprecates classic recipients, and the host can record a backup for decades. Both are accepted |
 
+## Measurements
+
+`scripts/benchmark-backup`, on a 32-core AMD EPYC: 13 hosts on loopback, 3 million sectors on 64 arrays, 20,000 updates/s, and backups in tmpfs. Each row is one run, so no range is known.
+A p99 is the median and the highest of the seconds' p99, in ms. The sandbox's CPUs waited 24 s of 2,411 s for the host in the first run, and 10 s of 699 s in the second, which has only the third row.
+
+| step | time | p99 before | during | after |
+|---|---|---|---|---|
+| scan, of a volume in the signer's memory | 1.5 s | 1.6, 1.9 | 3.0, 3.0 | 1.4, 1.9 |
+| full backup, 4 threads at niceness 10; then increments | 19.6 s | 2.0, 2.1 | 3.1, 7.9 | 1.7, 4.1 |
+| full backup, 2 threads at niceness 0; then increments | 16.6 s | 2.1, 3.8 | 2.3, 4.6 | 2.0, 3.4 |
+| 5 of 13 machines: `recover`, then `restore`, with no sector left lost | 50.0 s + 18.7 s | | | |
+| every machine: `down` and `create`, then `restore` | 3.0 s + 15.3 s | | | |
+
+With increments every 5 s, the newest backup was at most 5.5 s old.
+
+Both full backups miss 15 s. Two threads wrote 0.37 GB/s each, and on 12 other cores four threads wrote 4 GB in 2.9 s, which is the same per thread. So the default is 3 threads, which takes 11 s by calculation, and is not measured.
+Why four took 19.6 s is not traced: that run also had the lower priority, and was the first to touch the machine's memory. The scan is not the limit. The next lever is the work per byte: `age` copies and wipes each chunk, and SHA-256 follows.
+
+The fourth loss misses 60 s because of `recover`, which refills five members of every array with cells that have no body. On one host, whose repair budget all five share, a million sectors took 22 to 27 s.
+A restore that takes a lost home's sectors in a migration waits 30 s for that home to retire, as any such migration does.
+
 ## Wrong guesses
 
 - That the credential outlives the volume. The runbook for a power cut starts with `down --force`, which deletes it, and with it the only key that verifies the backups. `down` now leaves the public half, which also lets an auditor work without the power to fence.
 - That restoring every lost sector heals the array. The first chaos run with backups timed out with one damaged cell on each refilled member. The sector had a line, so the offer found it intact, but its home's older copy had no body, and a hot line is never evicted. A live signer scans the home at the majority seal. One that attaches later did not, and now does at its first offer.
-- That the whole loop should run at a lower priority. On a saturated machine, a debug build then needed 9.5 s for 400 MB, and the increments would be delayed alike. Only a full backup's encryption is lowered now.
+- That backups should run at a lower priority. On a saturated machine, a debug build then needed 9.5 s for 400 MB. On an idle one, the run with niceness 10 was slower and had the higher p99. No priority is changed now.

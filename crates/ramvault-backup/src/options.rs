@@ -13,8 +13,8 @@ const DEFAULT_INTERVAL: Duration = Duration::from_secs(5);
 const DEFAULT_FULL_INTERVAL: Duration = Duration::from_secs(3_600);
 const DEFAULT_KEPT_FULL_COUNT: NonZeroUsize = NonZero::new(2).unwrap();
 const MAX_INTERVAL: Duration = Duration::from_secs(31_536_000);
-/// Measured in `journal/backup-files.md`.
-const MAX_DEFAULT_THREAD_COUNT: usize = 4;
+/// A thread writes 0.37 GB/s, and 12 GB should take at most 15 s (`journal/backup-files.md`).
+const MAX_DEFAULT_THREAD_COUNT: usize = 3;
 const CORES_PER_THREAD: usize = 3;
 
 /// Where and how often a signer exports its volume.
@@ -30,7 +30,7 @@ pub struct BackupOptions {
     pub full_interval: Duration,
     /// Retention keeps this many full backups, and every increment since the oldest of them; 2.
     pub kept_full_count: NonZeroUsize,
-    /// Threads that encrypt one backup; a third of the cores, and at most 4.
+    /// Threads that encrypt one backup; a third of the cores, and at most 3.
     pub thread_count: usize,
 }
 

@@ -16,9 +16,6 @@ use crate::part::{PART_BYTES, get_part_name, write_part};
 use crate::staging::{create_staging_directory, publish_directory};
 use crate::{AsRecord, Backup, BackupError, Catalog, Content, Manifest, PartSummary, Recipients};
 
-/// A full backup's threads yield to the signer's. An increment's do not, because a busy machine would delay it.
-const FULL_BACKUP_NICENESS: i32 = 10;
-
 /// Where a new backup joins the catalog.
 #[derive(Clone, Copy)]
 pub enum Position<'a> {
@@ -99,7 +96,6 @@ impl BackupWriter {
     ) -> Result<Vec<PartSummary>, BackupError> {
         let Self { manifest, recipients, thread_count, part_bytes, .. } = self;
         let (recipients, has_failed) = (&*recipients, &AtomicBool::new(false));
-        let is_full = manifest.since.is_none();
         thread::scope(|scope| {
             // Without a queue, the scan advances only as fast as the disk.
             let (sender, receiver) = crossbeam_channel::bounded(0);
@@ -111,13 +107,8 @@ impl BackupWriter {
                 }
                 if workers.len() < (*thread_count).max(1) {
                     let receiver = receiver.clone();
-                    let run_worker = move || {
-                        if is_full {
-                            // Linux applies it to this thread only.
-                            rustix::process::nice(FULL_BACKUP_NICENESS).ok();
-                        }
-                        write_received_parts(&receiver, directory, recipients, has_failed)
-                    };
+                    let run_worker =
+                        move || write_received_parts(&receiver, directory, recipients, has_failed);
                     let worker =
                         thread::Builder::new().name("ramvault-export".into()).spawn_scoped(scope, run_worker);
                     workers.push(worker.map_err(BackupError::from_thread_failure)?);
