@@ -2,6 +2,7 @@
 //!
 //! They take fewer page faults, and the kernel frees them faster after a crash.
 
+use std::cell::RefCell;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -21,6 +22,12 @@ const MAX_PREFAULTED_BLOCKS: usize = 4;
 const MAX_FREE_SLOTS: usize = 16_384;
 /// Surplus slots accumulate for this long, so that adjacent ones share a system call.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(100);
+/// A thread takes this many unused slots at a time, because the home threads of a load would contend for the lock.
+const RESERVED_SLOT_COUNT: usize = 32;
+
+thread_local! {
+    static RESERVED_SLOTS: RefCell<Vec<Slot>> = const { RefCell::new(Vec::new()) };
+}
 
 static POOL: LazyLock<BodyPool> = LazyLock::new(|| BodyPool::new(MAX_FREE_SLOTS));
 
@@ -170,13 +177,28 @@ impl BodyPool {
         Arc::new(BodyBytes::Pooled { bytes, length: SECTOR_BYTES })
     }
 
-    /// It does not touch the slot, so no page fault holds the lock.
     fn take_unused_slot(&self) -> Option<Slot> {
+        let take_slot = |slots: &RefCell<Vec<Slot>>| {
+            let mut slots = slots.borrow_mut();
+            if slots.is_empty() {
+                self.reserve_slots(&mut slots);
+            }
+            slots.pop()
+        };
+        RESERVED_SLOTS.try_with(take_slot).ok()?
+    }
+
+    /// It does not touch the slots, so no page fault holds the lock.
+    fn reserve_slots(&self, slots: &mut Vec<Slot>) {
         let mut unused = lock_mutex(&self.unused);
-        let slot = unused.next_slot.take().or_else(|| unused.start_block())?;
-        let offset = slot.offset + SECTOR_BYTES;
-        unused.next_slot = (offset < BLOCK_BYTES).then(|| Slot { block: Arc::clone(&slot.block), offset });
-        Some(slot)
+        let Some(Slot { block, offset }) = unused.next_slot.take().or_else(|| unused.start_block()) else {
+            return;
+        };
+        let end = offset + RESERVED_SLOT_COUNT * SECTOR_BYTES;
+        let create_slot = |offset| Slot { block: Arc::clone(&block), offset };
+        unused.next_slot = (end < BLOCK_BYTES).then(|| create_slot(end));
+        drop(unused);
+        slots.extend((offset..end).step_by(SECTOR_BYTES).rev().map(create_slot));
     }
 
     /// The volume thread frees a whole volume, so the system calls for the surplus run on another thread.

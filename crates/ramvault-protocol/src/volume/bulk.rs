@@ -15,6 +15,7 @@ const MAX_ARRAY_BATCH_COUNT: usize = 8;
 /// Who gets the results of a batch.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum BulkPurpose {
+    Lines,
     Preload,
     Snapshot(super::SnapshotId),
 }
@@ -65,18 +66,17 @@ impl<C> VolumeState<C> {
             .then(|| window.get_batch_length())
     }
 
-    /// Whether `array` can answer, and has no read in flight that something waits for.
-    pub(super) fn can_read_in_background(&self, array: usize) -> bool {
-        let state = &self.arrays[array];
-        state.is_attached && state.unavailability.is_none() && state.open_load_count == 0
+    pub(super) fn can_answer_reads(&self, array: usize) -> bool {
+        self.arrays[array].is_attached && self.arrays[array].unavailability.is_none()
     }
 
-    /// Whether `array` may get a batch. Each of the `array_count` arrays that a scan has yet to finish gets an equal
+    /// Whether `array` may get a batch: nothing waits for a read from it. Each of the `array_count` arrays that a scan has yet to finish gets an equal
     /// share of the window, so that a silent one cannot take all of it.
     pub(super) fn can_start_bulk_read(&self, array: usize, array_count: usize) -> bool {
         let BulkReads { batches, window, .. } = &self.bulk_reads;
         let share = window.get_sector_count().div_ceil(window.get_batch_length() * array_count);
-        self.can_read_in_background(array)
+        self.can_answer_reads(array)
+            && self.arrays[array].open_load_count == 0
             && batches.iter().filter(|batch| batch.array == array).count() < share.min(MAX_ARRAY_BATCH_COUNT)
     }
 
@@ -101,6 +101,7 @@ impl<C> VolumeState<C> {
         }
         match purpose {
             BulkPurpose::Snapshot(id) => self.handle_scan_bodies(id, array, results),
+            BulkPurpose::Lines => self.handle_line_results(results),
             BulkPurpose::Preload => self.handle_preload_results(array, results),
         }
     }

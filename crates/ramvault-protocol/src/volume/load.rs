@@ -32,16 +32,27 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn start_background_load(&mut self, key: EntryKey) {
-        if !mem::replace(&mut self.sectors[key].is_loading, true) {
-            // The load pins its entry, so `key` identifies it until the last answer arrives.
-            self.sectors.pin(key);
-            self.send_load(LoadStage::Body, key);
+        if !self.sectors[key].is_loading {
+            self.begin_load(key);
+            self.send_load_command(LoadStage::Body, key);
             self.counters.home_read_count += u64::from(self.sectors[key].line.is_none());
         }
     }
 
+    /// The caller reads the body, and passes the result to `handle_load_result`.
+    pub(super) fn begin_load(&mut self, key: EntryKey) {
+        self.sectors[key].is_loading = true;
+        // The load pins its entry, so `key` identifies it until the last answer arrives.
+        self.sectors.pin(key);
+        self.record_open_load(self.find_value_location(key).0);
+    }
+
     pub(super) fn send_load(&mut self, stage: LoadStage, key: EntryKey) {
         let array = self.send_load_command(stage, key);
+        self.record_open_load(array);
+    }
+
+    fn record_open_load(&mut self, array: usize) {
         self.arrays[array].record_read_start(self.now);
         self.arrays[array].open_load_count += 1;
         self.arrays[array].silent_since.get_or_insert(self.now);

@@ -1,12 +1,12 @@
 //! Loads sectors that no operation has asked for yet: the bodies of the lines and, with `keep_volume_in_memory`,
 //! every other sector.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use super::bulk::BulkPurpose;
 use super::header::decode_value;
-use super::read_token::ReadResult;
+use super::read_token::{LoadStage, ReadResult};
 use super::sectors::EntryKey;
 use super::{
     HomeLocation, SectorContent, SectorValue, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus,
@@ -15,8 +15,8 @@ use crate::{Cap, ReadError, SectorIndex, StoredValue};
 
 /// A batch passes at most this many times its length in sectors that are in memory already.
 const MAX_SKIP_FACTOR: usize = 4;
-/// The volume thread decodes a batch of lines itself, so under load it is this much shorter (`journal/commit-path.md`).
-const BUSY_BATCH_DIVISOR: usize = 4;
+/// The volume thread decodes the lines itself, so they come in this many short batches (`journal/preload.md`).
+const LINE_BATCH_COUNT: usize = 4;
 
 /// The indexes of a home that are yet to be requested.
 struct HomeCursor {
@@ -30,6 +30,8 @@ pub(super) struct Preload {
     /// The sectors of which attach found only the label. The most recently written is last, and is loaded first.
     lines: Vec<u32>,
     open_line_count: usize,
+    /// The lines in bulk reads. A sector keeps its line while it has no value, and a line that it gets later is not loaded.
+    requested_lines: BTreeMap<SectorIndex, EntryKey>,
     /// The homes take turns.
     cursors: VecDeque<HomeCursor>,
     /// The sum over `cursors`.
@@ -115,27 +117,43 @@ impl<C> VolumeState<C> {
         }
     }
 
+    /// It does not wait for the callers' loads of lines: those last until the hot lines are in memory.
     fn preload_lines(&mut self) {
-        let is_busy = self.awaited_write_count > 0;
+        let (cache, is_busy) = (self.layout.cache_array(), self.awaited_write_count > 0);
         // The replies would delay acknowledgments, and under load a line is soon read for its use or its eviction.
-        let should_yield = is_busy && !self.config.keep_volume_in_memory;
-        if self.preload.open_line_count > 0
-            || should_yield
-            || !self.can_read_in_background(self.layout.cache_array())
-        {
+        let should_yield = !self.config.keep_volume_in_memory && (is_busy || self.open_load_count > 0);
+        if should_yield || !self.can_answer_reads(cache) {
             return;
         }
-        let limit = self.config.limits.preload_sectors.div_ceil(if is_busy { BUSY_BATCH_DIVISOR } else { 1 });
-        while !Cap::PreloadSectors.mark_if(self.preload.open_line_count >= limit)
-            && let Some(sector) = self.preload.lines.pop()
+        let batch_length = self.config.limits.preload_sectors.div_ceil(LINE_BATCH_COUNT);
+        while !self.preload.lines.is_empty()
+            && !Cap::PreloadSectors
+                .mark_if(self.preload.open_line_count > (LINE_BATCH_COUNT - 1) * batch_length)
         {
-            let Some(key) = self.sectors.find_key(sector) else { continue };
-            let entry = &mut self.sectors[key];
-            if entry.line.is_some() && entry.value.is_none() && !entry.is_loading {
-                entry.is_preloading = true;
-                self.preload.open_line_count += 1;
-                self.start_background_load(key);
+            let mut lines = Vec::with_capacity(batch_length);
+            while lines.len() < batch_length
+                && let Some(sector) = self.preload.lines.pop()
+            {
+                let Some(key) = self.sectors.find_key(sector) else { continue };
+                let entry = &mut self.sectors[key];
+                if let Some(line) = entry.line.filter(|_| entry.value.is_none() && !entry.is_loading) {
+                    entry.is_preloading = true;
+                    self.preload.open_line_count += 1;
+                    self.preload.requested_lines.insert(line, key);
+                    self.begin_load(key);
+                    lines.push(line);
+                }
             }
+            if !lines.is_empty() {
+                self.start_bulk_read(cache, BulkPurpose::Lines, lines);
+            }
+        }
+    }
+
+    pub(super) fn handle_line_results(&mut self, results: Vec<(SectorIndex, ReadResult)>) {
+        for (line, result) in results {
+            let key = self.preload.requested_lines.remove(&line).expect("each line has one result");
+            self.handle_load_result(self.layout.cache_array(), LoadStage::Body, key, result);
         }
     }
 

@@ -30,12 +30,11 @@ fn get_line_sector(world: &World, line: u32) -> u64 {
 
 fn list_requested_sectors(world: &World, signer: usize) -> Vec<u64> {
     let commands = world.signers[signer].connections[CACHE].unordered_commands.iter();
-    commands
-        .filter_map(|command| match command {
-            ArrayCommand::Read { sector, .. } => Some(get_line_sector(world, sector.0)),
-            _ => None,
-        })
-        .collect()
+    let lines = commands.flat_map(|command| match command {
+        ArrayCommand::ReadBulk { sectors, .. } => &sectors[..],
+        _ => &[],
+    });
+    lines.map(|line| get_line_sector(world, line.0)).collect()
 }
 
 fn count_bulk_sectors<'a>(commands: impl Iterator<Item = &'a ArrayCommand>) -> usize {

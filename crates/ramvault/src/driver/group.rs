@@ -59,15 +59,15 @@ impl ArrayGroup {
         }
     }
 
-    pub fn receive(&mut self, now: Timestamp, reports: &mut Reports) {
-        self.receive_messages(now);
-        self.finish_receive(now, reports);
+    pub fn receive_messages(&mut self, now: Timestamp) {
+        while self.receive_message(now) {}
     }
 
-    pub fn receive_messages(&mut self, now: Timestamp) {
-        while let Some((id, event)) = self.transport.poll_event(now) {
-            self.arrays[id.index()].handle_event(now, &self.transport, event);
-        }
+    /// Returns false if there is none.
+    pub fn receive_message(&mut self, now: Timestamp) -> bool {
+        let Some((id, event)) = self.transport.poll_event(now) else { return false };
+        self.arrays[id.index()].handle_event(now, &self.transport, event);
+        true
     }
 
     pub fn finish_receive(&mut self, now: Timestamp, reports: &mut Reports) {

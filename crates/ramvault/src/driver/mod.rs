@@ -27,6 +27,7 @@ mod senders;
 mod start;
 #[cfg(test)]
 mod tests;
+mod yielding;
 
 use std::fmt;
 use std::sync::atomic::Ordering::SeqCst;

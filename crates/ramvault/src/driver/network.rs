@@ -17,6 +17,7 @@ use super::home::{HomeInput, HomeThread};
 use super::mailbox::{self, create_mailbox};
 use super::owner::Arrays;
 use super::senders::{FinishedJob, Job, SenderPool};
+use crate::body_pool::allocate_body;
 use crate::set_thread_cpus;
 
 /// Each answers a command, a job or a change of a link, so the volume's limits bound them.
@@ -57,7 +58,13 @@ pub(super) struct Network {
 }
 
 impl Network {
-    pub fn new(group: ArrayGroup, home_count: usize, clock_origin: Instant, thread_cpus: Vec<usize>) -> Self {
+    pub fn new(
+        mut group: ArrayGroup,
+        home_count: usize,
+        clock_origin: Instant,
+        thread_cpus: Vec<usize>,
+    ) -> Self {
+        group.arrays.iter_mut().for_each(|array| array.set_body_allocator(allocate_body));
         let (output_sender, outputs) = create_mailbox(Arc::clone(&group.wake));
         Self {
             group,
