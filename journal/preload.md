@@ -57,3 +57,56 @@ All figures are from the same 32 vCPUs at a load average of 47 to 89, with the d
 | pool | 145, 158, 195 | 277, 352, 415 | 5.6, 12.4, 13.3 | 19.2, 14.2, 15.7 | 38, 22 |
 
 The guess that the pool would make the load faster or cheaper was not confirmed. The machine's noise hides any effect on the load time and the p99, so both need a quiet machine. While 60,000 sectors (234 MiB) took 359,000 updates, the signer's huge pages stayed at 352 MiB.
+
+## Bulk reads
+
+The load took 27 s idle and 52 s under traffic, and so set the p99 of the first minute.
+
+### Roofline
+
+| per sector, estimated | us |
+|---|--:|
+| 10 members: tag, copy, session encryption, socket | 2.5 |
+| signer: receive, decrypt, gather, open, copy, wipe | 2 |
+| a huge page's fault, measured: 58 to 325 us if the hypervisor has backed it, and 2 to 4.7 ms if not | 0.1 to 9 |
+
+That is 14 CPU seconds for 3 million sectors, or under 2 s on 8 home threads. So the window was the limit, and not the work.
+A profile of the new path on a shared machine had about 3.7 us in the home threads without the faults, and 4.5 us in the enclaves with all their other work.
+
+The minute has 1.2 million calls, so its p99 is the 12,000th slowest. A load of T seconds adds 1,000 T cold updates, and disturbs a share of 20,000 T others. **A faster load helps only while that share stays small.**
+
+### Design
+
+| question | choice | rejected |
+|---|---|---|
+| A new message? | No. `ReadBulk` is a command of the writer, and uses `Fetch` and the code of a single read. So no freshness rule changes, and members of release 0.3.0 serve it | A range message saves only the 4 bytes of each index |
+| When does the volume get results? | At once, one event for adjacent results | One event when all are known: one undecodable sector would keep 127 plaintexts in the writer, past `wait_erased` |
+| Where is a body decoded? | In one reused buffer, from which it is copied to the pool | 128 heap buffers per batch |
+| A bulk connection for the signer? | Not built. It would share the link and the threads, and the window bounds both queues | |
+
+### Measurements
+
+Single runs on 32 vCPUs of AMD EPYC without AVX-512, 3 million sectors, 20,000 updates/s from the attach on, with the hot sectors in lines. The window is fixed. The times count from the start of the attach.
+A call is slow above 1.5 ms, as 0.5 to 2% were after the load. These runs precede the two changes of the next section.
+
+| window in batches of 128 | lines loaded, s | all loaded, s | slow calls between those times |
+|---|--:|--:|---|
+| 8 | 2.6 | 5.4 | 23 to 28% |
+| 16 | 2.9 | 4.3 | 36 to 54% |
+| 16; home threads yield after 8 sectors | 2.6 | 4.2 | 37 to 42% |
+| 16; home and prefault threads under `SCHED_IDLE` | 2.7 | | 24 to 28% |
+| 32, from a filled volume | 2.1 | 3.7 | 62 to 69% |
+| 32, at 10 updates/s | 1.6 | 3.3 | |
+| 32; 8 prefault threads; 16 home threads | 2.8; 3.2 | 3.4; 3.3 | |
+
+**Wrong guess:** that a load of a few seconds would leave the minute alone. It meets its goal of 15 s, but at 32 batches it makes about 50,000 calls slow, and the p99 of its seconds is 8 to 16 ms.
+`SCHED_IDLE` disturbed least, but was not adopted: the same threads serve the callers' reads and write-backs, which would starve on a busy machine. A long time slice and `SCHED_BATCH` showed no gain.
+
+Uniform cold reads reached 459,000/s. They do not use this path, and the volume thread's profile is still flat.
+
+### The lines
+
+Until the lines were loaded, 80 to 100% of the calls were slow. Their load waited until no caller needed a line, which under traffic is almost never, so the callers loaded the hot set themselves, from all 13 members.
+The lines now load beside those reads, in four short bulk batches, into pooled bodies. On 12 CPUs of an overloaded machine that took 0.6 to 0.7 s, with 1 million sectors; two batches took 0.85 s.
+
+Home threads now also yield every 25 us, and take 32 slots of the pool per lock. That machine was too noisy to show any effect of either, and **the p99 of a whole minute has not been measured with these changes**.
