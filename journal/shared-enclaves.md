@@ -111,10 +111,21 @@ The build has [runs and the faster cipher](refill.md#runs-and-the-roofline-per-s
 | 1 lane, paused | | 6.4, 5.5, 8.8, 1.6 | 16 |
 
 **Wrong guess: that the tail was the signer's threads waiting behind the lanes.** No priority, yield or separate CPUs moved it beyond the noise, so none was kept.
-Timestamps in the load generator split each update at its read. By 100 ms, the reads' p99 was 2.3 to 2.6 ms and the commits' 3.0 to 4.2 ms before the pause, and about the same during a refill. So most of the "failure's" tail is the background load's.
+Timestamps in the load generator split each update at its read. By 100 ms, the reads' p99 was 2.3 to 2.6 ms and the commits' 3.0 to 4.2 ms before the pause, and about the same during a refill. So most of the tail is that of a cold start, with or without a failure.
 The kill adds a commit p99 of 5 to 8 ms for about 300 ms, in which three processes exit and start, and the cache array seals and refills. The end of a pause adds about as much while three cache members catch up. Neither was split further.
 
-The background load and the cold reads also took 5 cores of the ten surviving home enclaves while nothing refilled, which is half of one lane each. That is why a second lane helps, and why a refill of about 20 core-seconds took 5 s.
+A later build on another such VM, with up to 0.4 cores stolen for 2 lanes and 0.7 to 3.9 for 1, so the comparison favors 2:
+
+| | full redundancy, s | worst second's p99, ms | slowest call, ms | surviving homes' CPU time, s |
+|---|---|---|---|---|
+| 1 lane | 4.97, 5.22 | 12.7, 12.7 | 19, 19 | 43, 41 |
+| 2 lanes | 3.77, 3.96 | 8.3, 7.9 | 18, 19 | 41, 42 |
+| 1 lane; 2 lanes, without the background load | 4.57; 3.71 | 9.2; 9.3 | 23; 17 | 37; 40 |
+| 2 lanes, paused | | 8.0 | 14 | |
+| 2 lanes, a rolling upgrade of 40 s | | 11.6, and mostly 3 to 5 | 18 | |
+
+**Wrong guess: that the background load takes half of the survivors' time in a refill.** It takes 5 cores while nothing refills, but the refill is no faster without it. With the cold reads, a sector still takes about 12 us on Zen 3, against 13 to 14 with the load.
+Two lanes may cost the healthy cold start something: in one run each, the load ended a second later, and the enclaves took 6.3 cores instead of 5.7 over the first 8 s.
 The enclave chooses the count, because a host does not know the homes' size when it starts founders.
 
 A joiner's table is now backed from its first range on. Before, a restarted enclave started 64 such threads within half a second. That was not timed by itself.
@@ -129,6 +140,7 @@ A busy Zen 5 VM, 12 CPUs, 20,000 updates/s on sectors in memory, before the chan
 | home enclaves | 340 | 0.38 |
 
 A cache member wakes once per round, which a commit needs. A home enclave woke three times per write-back: for the entry, for `commit` and for `stable`. The writers now send both notices at multiples of half their delay, so the homes share them.
+Afterwards, on an idle Zen 3 VM, the homes had 94 wakeups/s each and 0.11 cores. The cache members had 4,240 each, because the signer's rounds had become shorter, and 3.24 cores. **So the target of 2 cores is missed**, by the cache members alone, at 59 us per wakeup.
 The scrub and the timers did not show in the profile.
 
 **Not built: acknowledging before the committed entries are applied.** Applying is about a tenth of a wakeup, 5 us, and deferring it needs a timer pass that costs nearly as much. The cells and labels of all entries are prefetched together instead.
