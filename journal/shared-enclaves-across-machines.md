@@ -37,3 +37,20 @@ After the kill, all members voted again within about 13 s. Its seconds had a p99
 
 1. **The background load starves on a network with jitter.** It moved 20 to 25 MB/s, at 100 updates/s as well as at 20,000, so it would take about 10 minutes. The fill had written 12 GB over the same links in under 50 s. Its window takes the jitter for a queue of its own making.
 2. **Cold reads triple the packets.** Commits need about 7,000 per second. Release 0.3.0 sent 9,000 to 12,000 in all, and this one up to 33,500, beside tunnels that took 1.2 of the signer's cores. Its p50 was 4.4 to 6.7 ms on other machines, against 10 to 16 here.
+
+## The window under jitter
+
+The window shrank whenever a batch took twice the lowest latency ever seen. With jitter, that minimum is an outlier, and most batches exceed it however few are in flight.
+The window now also knows the upper quartile of the latencies at its smallest size, which it cannot have caused, and takes nothing below that for a queue. The estimate expires after 512 windows, so a calmer path is noticed.
+
+A model path has a round trip of 2 ms, exponential jitter, and a link of 55 sectors per ms (225 MB/s). Its first row reproduces the machines' 22 MB/s.
+
+| mean jitter, ms | sectors per ms before | after | the link's mean queue after, ms |
+|--:|--:|--:|--:|
+| 4 | 5.4 | 45.8 | 2.4 |
+| 10 | 2.7 | 49.8 | 8.5 |
+| 30 | 1.0 | 47.8 | 20.1 |
+
+Adding the interquartile range to the limit gave 52 sectors per ms, for two to three times the queue. Taking the median as the new minimum would have doubled the delay on a slow link, which has no jitter.
+
+The cold reads' packets are not paced. Each home thread has its own sessions and sees a few hundred reads per second, so merging them would add milliseconds to each. They end with the load.
