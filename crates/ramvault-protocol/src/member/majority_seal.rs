@@ -100,7 +100,8 @@ impl Member {
             ..Record::clone(&self.record)
         };
         proof.vacate_slots(&mut record);
-        for (slot, joiner, domain) in self.reasons.iter_joiners(self.now) {
+        // Without spares, a majority decodes every sector.
+        for (slot, joiner, domain) in self.reasons.iter_joiners(self.now, self.geometry.has_spares()) {
             if record.slots[slot.index()].member.is_none()
                 && record.find_slot(joiner.key).is_none()
                 && self.claim_domain(&mut record, slot, domain)

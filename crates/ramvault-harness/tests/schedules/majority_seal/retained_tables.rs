@@ -108,3 +108,71 @@ fn erasure_waits_for_the_refill_of_a_retained_table() {
     assert!(script.get_status(script.founders[12]).stable < version);
     check_recovery(script, Written(V2));
 }
+
+/// The successor ran on another host, so the host of slot 0 can name only the incumbent's exit.
+#[test]
+fn a_dead_successor_does_not_stall_the_cache_array() {
+    let mut script = start_cache_array();
+    let successor = start_ready_successor(&mut script, 0);
+    let dead_members = script.founders[..4].to_vec();
+    dead_members.iter().for_each(|&node| script.kill(node));
+    script.run_for(SETTLING_TIME);
+    script.kill(successor);
+    claim_exits(&mut script, &dead_members);
+    check_recovery(script, Written(V1));
+}
+
+/// The first seal cannot tell that the successor is dead, and omitting a live one would lose the home.
+#[test]
+fn a_second_order_recovers_a_home_whose_successor_has_just_died() {
+    let mut script = Script::start();
+    let successor = start_ready_successor(&mut script, 0);
+    let dead_members = script.founders[..4].to_vec();
+    lose_members(&mut script, successor, 4);
+    script.run_for(SETTLING_TIME);
+    script.restart_member(0, 0);
+    script.order_recovery(0, &dead_members);
+    script.wait_until("the seal ends", has_majority_sealed);
+    assert!(script.get_record(0).find_slot(successor.get_key()).is_some());
+    script.run_for(SETTLING_TIME);
+    script.order_recovery(0, &[successor]);
+    check_recovery_with(script, |_| Corrupt);
+}
+
+#[test]
+fn two_retained_tables_complete_eight_voters_across_a_second_seal() {
+    let mut script = Script::start();
+    let successors = [0, 1].map(|slot| start_ready_successor(&mut script, slot));
+    let dead_members = script.founders[..5].to_vec();
+    for (slot, successor) in successors.into_iter().enumerate() {
+        script.kill(dead_members[slot]);
+        script.set_route(0, slot, successor);
+    }
+    let joiners = restart_members(&mut script, 2..5);
+    script.drop_messages(match_kind(MessageKind::RefillReply));
+    script.run_for(SETTLING_TIME);
+    script.order_recovery(0, &dead_members);
+    script.wait_until("the seal ends", has_majority_sealed);
+    let segment = script.get_record(0).segment;
+    script.restart_member(0, 2);
+    script.run_for(SETTLING_TIME);
+    script.order_recovery(0, &joiners[..1]);
+    script.wait_until("the second seal ends", |cluster| cluster.get_record(0).majority_segment > segment);
+    check_recovery(script, Written(V1));
+}
+
+/// The voters have dropped the successor's hold, so `stable` has passed a write that it lacks.
+#[test]
+fn a_successor_that_missed_a_stable_write_is_not_listed_with_its_old_shard() {
+    let mut script = Script::start();
+    let successor = start_ready_successor(&mut script, 0);
+    let writer = script.writer;
+    script.drop_messages(move |envelope| envelope.to == successor || envelope.from == successor);
+    script.write(writer, SECTOR, V2);
+    script.wait_until_stable(writer);
+    lose_members(&mut script, successor, 4);
+    script.heal();
+    script.drop_messages(move |envelope| envelope.to == successor);
+    recover_home(&mut script);
+    assert_eq!(script.get_record(0).find_slot(successor.get_key()), None);
+}
