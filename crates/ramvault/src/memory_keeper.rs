@@ -8,9 +8,9 @@
 
 use std::ffi::{c_int, c_void};
 use std::os::fd::{AsRawFd, IntoRawFd};
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicI32, AtomicU32};
+use std::sync::{Once, mpsc};
 use std::{io, process, ptr, thread};
 
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, sock_filter, sock_fprog};
@@ -19,10 +19,13 @@ const STACK_BYTES: usize = 64 << 10;
 
 /// The process that has started a keeper. A forked child needs its own.
 static SIGNER_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
+/// This process's end of the keeper's pipe, or -1.
+static WRITER_DESCRIPTOR: AtomicI32 = AtomicI32::new(-1);
+static FORK_HANDLER: Once = Once::new();
 
 /// Starts this process's keeper, unless it has one. The keeper lasts until this process exits or calls `exec`.
 pub(crate) fn start_memory_keeper() -> io::Result<()> {
-    if SIGNER_PROCESS_ID.swap(process::id(), Relaxed) == process::id() {
+    if is_confined() || SIGNER_PROCESS_ID.swap(process::id(), Relaxed) == process::id() {
         return Ok(());
     }
     let (reader, writer) = io::pipe()?;
@@ -39,8 +42,23 @@ pub(crate) fn start_memory_keeper() -> io::Result<()> {
     let _ = receiver.recv();
     drop(reader);
     // Only the end of this process may close it.
-    let _ = writer.into_raw_fd();
+    WRITER_DESCRIPTOR.store(writer.into_raw_fd(), Relaxed);
+    // SAFETY: the handler is async-signal-safe.
+    FORK_HANDLER.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(close_inherited_writer)) });
     Ok(())
+}
+
+/// Otherwise the keeper, and with it all of a dead signer's memory, would last as long as a forked child.
+extern "C" fn close_inherited_writer() {
+    // SAFETY: nothing else owns the descriptor, and closing -1 has no effect.
+    unsafe { libc::close(WRITER_DESCRIPTOR.swap(-1, Relaxed)) };
+}
+
+/// Whether this thread has a seccomp filter as a program or its service manager installs it. Such a filter may kill
+/// the process for a `clone`. A container's default filter permits it, and needs no `no_new_privs`.
+fn is_confined() -> bool {
+    let status = std::fs::read_to_string("/proc/thread-self/status").unwrap_or_default();
+    !status.contains("Seccomp:\t0") && !status.contains("NoNewPrivs:\t0")
 }
 
 /// Leaves this thread, and so the keeper, no signal handler to run and no descriptor but `kept_descriptor`.
@@ -78,7 +96,6 @@ fn run_keeper_process(descriptor: c_int) {
 
 /// The keeper's only code. It must not allocate, lock or panic.
 extern "C" fn wait_for_signer_exit(descriptor: *mut c_void) -> c_int {
-    let create_instruction = |code: u32, k: u32, jt: u8| sock_filter { code: code as u16, jt, jf: 0, k };
     // The signer can write to the keeper's stack, and so must gain nothing from it, as after dropping its privileges.
     let mut filter = [
         create_instruction(BPF_LD | BPF_W | BPF_ABS, 0, 0),
@@ -87,25 +104,36 @@ extern "C" fn wait_for_signer_exit(descriptor: *mut c_void) -> c_int {
         create_instruction(BPF_RET | BPF_K, libc::SECCOMP_RET_KILL_PROCESS, 0),
         create_instruction(BPF_RET | BPF_K, libc::SECCOMP_RET_ALLOW, 0),
     ];
-    let program = sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
-    // SAFETY: each pointer is to a local variable. `syscall` touches no state of the C library but `errno`.
+    // SAFETY: the pointer is to a local variable. `syscall` touches no state of the C library but `errno`.
     unsafe {
         // A signal to the signer's process group then spares the keeper.
         libc::syscall(libc::SYS_setsid);
-        if libc::syscall(libc::SYS_prctl, libc::PR_SET_NO_NEW_PRIVS, 1_usize, 0_usize, 0_usize, 0_usize) == 0
-            && libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, 0_usize, &raw const program)
-                == 0
-        {
+        if install_filter(&mut filter) {
             libc::syscall(libc::SYS_read, descriptor, &mut 0_u8, 1_usize);
         }
     }
     0
 }
 
+fn create_instruction(code: u32, k: u32, jt: u8) -> sock_filter {
+    sock_filter { code: code as u16, jt, jf: 0, k }
+}
+
+/// Returns whether this thread now has the seccomp `filter`.
+fn install_filter(filter: &mut [sock_filter]) -> bool {
+    let program = sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    // SAFETY: `program` and `filter` outlive the call.
+    unsafe {
+        libc::syscall(libc::SYS_prctl, libc::PR_SET_NO_NEW_PRIVS, 1_usize, 0_usize, 0_usize, 0_usize) == 0
+            && libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, 0_usize, &raw const program)
+                == 0
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use std::io::Read;
-    use std::process::{Command, Stdio};
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::process::{Child, Command, Stdio};
     use std::time::{Duration, Instant};
 
     use rustix::process::{Pid, Signal, kill_process};
@@ -130,23 +158,90 @@ mod tests {
         std::fs::read_to_string(format!("/proc/{id}/status")).unwrap_or_default()
     }
 
-    /// The keeper is stopped during the kill, so that the order is certain.
-    #[test]
-    fn a_killed_signer_closes_its_descriptors_while_the_keeper_has_its_memory() {
-        if std::env::var_os(SIGNER_VARIABLE).is_some() {
-            start_memory_keeper().unwrap();
-            return drop(io::stdin().read(&mut [0]));
-        }
+    /// Runs the test `name` in a new process, and returns `None` in that process.
+    fn start_signer(name: &str) -> Option<Child> {
         let mut command = Command::new(std::env::current_exe().unwrap());
-        command.arg("a_killed_signer_closes_its_descriptors").env(SIGNER_VARIABLE, "1");
-        let mut signer = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        let keeper_id = wait_for_value(|| {
+        command.arg(name).env(SIGNER_VARIABLE, "1").stdin(Stdio::piped()).stdout(Stdio::piped());
+        std::env::var_os(SIGNER_VARIABLE).is_none().then(|| command.spawn().unwrap())
+    }
+
+    fn wait_for_keeper(signer_id: u32) -> String {
+        wait_for_value(|| {
             let ids = std::fs::read_dir("/proc")
                 .unwrap()
                 .filter_map(|entry| entry.ok()?.file_name().into_string().ok());
-            let lines = [format!("PPid:\t{}\n", signer.id()), "Seccomp:\t2".into(), "NoNewPrivs:\t1".into()];
+            let lines = [format!("PPid:\t{signer_id}\n"), "Seccomp:\t2".into(), "NoNewPrivs:\t1".into()];
             ids.into_iter().find(|id| lines.iter().all(|line| read_status(id).contains(line)))
-        });
+        })
+    }
+
+    fn should_skip_test() -> bool {
+        is_confined() && {
+            eprintln!("SKIPPED: a confined process starts no keeper");
+            true
+        }
+    }
+
+    #[test]
+    fn a_signer_whose_filter_kills_it_for_a_new_process_keeps_running() {
+        if let Some(signer) = start_signer("a_signer_whose_filter_kills_it") {
+            let status = signer.wait_with_output().unwrap().status;
+            return assert!(status.success(), "{status}");
+        }
+        // Offset 16 is the low half of the first argument.
+        let mut filter = [
+            create_instruction(BPF_LD | BPF_W | BPF_ABS, 0, 0),
+            create_instruction(BPF_JMP | BPF_JEQ | BPF_K, libc::SYS_clone as u32, 1),
+            create_instruction(BPF_RET | BPF_K, libc::SECCOMP_RET_ALLOW, 0),
+            create_instruction(BPF_LD | BPF_W | BPF_ABS, 16, 0),
+            create_instruction(BPF_JMP | libc::BPF_JSET | BPF_K, libc::CLONE_THREAD as u32, 1),
+            create_instruction(BPF_RET | BPF_K, libc::SECCOMP_RET_KILL_PROCESS, 0),
+            create_instruction(BPF_RET | BPF_K, libc::SECCOMP_RET_ALLOW, 0),
+        ];
+        assert!(install_filter(&mut filter));
+        let count_threads = || std::fs::read_dir("/proc/self/task").unwrap().count();
+        let thread_count = count_threads();
+        start_memory_keeper().unwrap();
+        wait_for_value(|| (count_threads() == thread_count).then_some(()));
+    }
+
+    #[test]
+    fn the_keeper_exits_with_a_signer_whose_forked_child_still_runs() {
+        if should_skip_test() {
+            return;
+        }
+        let Some(mut signer) = start_signer("the_keeper_exits_with_a_signer") else {
+            start_memory_keeper().unwrap();
+            let keeper_id = wait_for_keeper(std::process::id());
+            // SAFETY: the child only reads its standard input, and exits.
+            unsafe {
+                if libc::fork() == 0 {
+                    libc::read(0, [0_u8].as_mut_ptr().cast(), 1);
+                    libc::_exit(0);
+                }
+            }
+            return writeln!(io::stdout(), "\nkeeper {keeper_id}").unwrap();
+        };
+        // The forked child runs until this is dropped.
+        let _input = signer.stdin.take();
+        let mut lines = BufReader::new(signer.stdout.take().unwrap()).lines();
+        let keeper_id =
+            lines.find_map(|line| Some(line.unwrap().strip_prefix("keeper ")?.to_owned())).unwrap();
+        signer.wait().unwrap();
+        wait_for_value(|| (!read_status(&keeper_id).contains("VmRSS")).then_some(()));
+    }
+
+    /// The keeper is stopped during the kill, so that the order is certain.
+    #[test]
+    fn a_killed_signer_closes_its_descriptors_while_the_keeper_has_its_memory() {
+        if should_skip_test() {
+            return;
+        }
+        let Some(mut signer) = start_signer("a_killed_signer_closes_its_descriptors") else {
+            start_memory_keeper().unwrap();
+            return drop(io::stdin().read(&mut [0]));
+        };
+        let keeper_id = wait_for_keeper(signer.id());
         assert_eq!(std::fs::read_dir(format!("/proc/{keeper_id}/fd")).unwrap().count(), 1);
         let send_signal =
             |signal| kill_process(Pid::from_raw(keeper_id.parse().unwrap()).unwrap(), signal).unwrap();
