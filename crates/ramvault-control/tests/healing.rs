@@ -61,7 +61,11 @@ fn create_plan(slot_counts: &[usize]) -> Plan {
 impl Deployment {
     /// `slot_counts` has one entry per array.
     fn start(slot_counts: &[usize]) -> Self {
-        let plan = Arc::new(create_plan(slot_counts));
+        Self::start_with(create_plan(slot_counts))
+    }
+
+    fn start_with(plan: Plan) -> Self {
+        let plan = Arc::new(plan);
         let mut reports = BTreeMap::<u8, Report>::new();
         for (id, _) in plan.groups[0].iter_slots() {
             reports.entry(id.slot).or_default().slots.push(SlotActivity::new(id, OWN_PORT, Stage::Voter));
@@ -164,6 +168,20 @@ impl Deployment {
         self.set_stage(3, 0, Stage::Voter);
         self.run_seconds(1);
     }
+}
+
+#[test]
+fn a_domain_local_standby_serves_only_its_domain_and_comes_first() {
+    let mut plan = create_plan(&[14]);
+    for (host, slots) in [(3, [3, 7]), (5, [5, 9]), (6, [6, 10])] {
+        let address = create_location(host, STANDBY_PORT).address;
+        plan.groups[0].domain_slots.insert(address, slots.map(Slot).into_iter().collect());
+    }
+    let mut deployment = Deployment::start_with(plan);
+    deployment.kill_host(9);
+    deployment.assert_change_after(GRACE_SECONDS, &[(5, 9, Active)]);
+    [1, 2].into_iter().for_each(|host| deployment.kill_host(host));
+    deployment.assert_change_after(GRACE_SECONDS, &[(4, 1, Active), (5, 9, Active)]);
 }
 
 #[test]

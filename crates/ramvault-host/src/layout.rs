@@ -14,7 +14,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use anyhow::Result;
 pub(crate) use change::LayoutChange;
-pub(crate) use download::{download_layouts, query_headers};
+pub(crate) use download::{download_change, download_layouts, query_headers};
 use ramvault_channel::ReleaseCertificate;
 pub use ramvault_control::SlotId;
 use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemoryPlan, PrefillKind};

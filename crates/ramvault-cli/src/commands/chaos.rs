@@ -68,6 +68,9 @@ pub struct Arguments {
     /// Use 18 hosts in 6 failure domains, so that an array has 3 members in one
     #[arg(long, requires = "operations")]
     large_domains: bool,
+    /// Use 18 hosts in 3 failure domains, with arrays of 10+5
+    #[arg(long, requires = "operations", conflicts_with = "large_domains")]
+    three_zones: bool,
     /// The cluster's directory, which keeps the logs [default: a temporary one]
     #[arg(long = "dir", value_name = "DIR")]
     directory: Option<PathBuf>,
@@ -148,7 +151,11 @@ fn run_operations(arguments: &Arguments, kinds: &[StepKind]) -> Result<ChaosRepo
     let kinds = if kinds.is_empty() { StepKind::value_variants() } else { kinds };
     let progress_bar = create_progress_bar("starting the hosts", 1);
     let (executable, enclave_path) = (std::env::current_exe()?, find_enclave_binary()?);
-    let topology = if arguments.large_domains { Topology::LARGE_DOMAINS } else { Topology::SMALL_DOMAINS };
+    let topology = match (arguments.large_domains, arguments.three_zones) {
+        (true, _) => Topology::LARGE_DOMAINS,
+        (_, true) => Topology::THREE_ZONES,
+        _ => Topology::SMALL_DOMAINS,
+    };
     let testbed =
         OperationsTestbed::start(&executable, &enclave_path, &directory, &create_arguments, kinds, topology)?;
     drop(progress_bar);

@@ -121,6 +121,21 @@ fn an_upgrade_in_three_zones_needs_no_option() {
 }
 
 #[test]
+fn an_upgrade_in_three_zones_stops_no_member_first_without_a_margin() {
+    let (cluster, mut hosts) = start_zones(3, 1);
+    let path = hosts[0].directory().get_deployment_path();
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.replace("name = \"h0\"", "name = \"h0\"\nmemory_mib = 1")).unwrap();
+    hosts[0].kill_daemon();
+    hosts[0].start();
+    let (pid, binary) = (cluster.wait_for_reports().arrays[0].members[0].pid, cluster.sign_second_release());
+    assert_refusal(cluster.run(&["upgrade", &binary]), "host h0 has no memory for a successor");
+    assert_eq!(cluster.wait_for_reports().arrays[0].members[0].pid, pid);
+    assert_success(cluster.run(&["upgrade", &binary, "--margin", "4"]));
+    wait_for_redundancy(&cluster, |status| status.iter_members().all(|member| member.release == 2));
+}
+
+#[test]
 fn a_move_and_a_rebalance_in_three_zones_need_no_option() {
     let (cluster, _hosts) = start_zones(3, 3);
     let load = UpdateLoad::start(cluster.attach());

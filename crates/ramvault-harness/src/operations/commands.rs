@@ -48,10 +48,11 @@ impl OperationsTestbed {
     pub(super) fn run_command(&self, step: &Step, is_final: bool) -> Result<(String, CommandOutcome)> {
         let (layout, host) = (self.cluster().get_layout(), &self.fleet.machines[step.host_index].name);
         let crowded_host = find_crowded_host(&layout);
+        let has_zones = self.topology == Topology::THREE_ZONES;
         let expect_exits = |host: &String| {
             let mut causes = self.exit_causes.lock();
             causes.emptied_hosts.insert(host.clone());
-            causes.moved_hosts.extend((step.kind != StepKind::Drain).then(|| host.clone()));
+            causes.moved_hosts.extend((step.kind != StepKind::Drain || has_zones).then(|| host.clone()));
             host.clone()
         };
         let mut command_line = match step.kind {
@@ -79,7 +80,7 @@ impl OperationsTestbed {
             command_line += &format!(" --timeout-seconds {seconds}");
             let has_large_domains = self.topology == Topology::LARGE_DOMAINS;
             // Nothing fails during a final command, and it must succeed on any layout.
-            if is_final && (crowded_host.is_some() || has_large_domains) {
+            if is_final && !has_zones && (crowded_host.is_some() || has_large_domains) {
                 command_line += " --margin 0";
             } else if has_large_domains && matches!(step.kind, StepKind::Upgrade | StepKind::Move) {
                 // The default refuses them. A successor fills first, so they take no slot down.

@@ -99,14 +99,15 @@ fn check_domain_limit(status: &ClusterStatus) -> Result<()> {
     let get_domain =
         |name: &String| status.hosts.iter().find(|host| host.name == *name).map(|host| &host.domain);
     for (index, array) in status.arrays.iter().enumerate() {
-        let standby_hosts =
-            array.standbys.iter().filter(|standby| standby.slot.is_none()).map(|standby| &standby.host);
+        let standbys =
+            array.standbys.iter().filter(|standby| standby.slot.is_none() && !standby.is_domain_local);
+        let standby_hosts = standbys.map(|standby| &standby.host);
         let domains: Vec<_> =
             array.members.iter().map(|member| &member.host).chain(standby_hosts).map(get_domain).collect();
         for domain in &domains {
             let count = domains.iter().filter(|other| *other == domain).count();
             ensure!(
-                count <= Geometry::STANDARD.loss_tolerance(),
+                count + Geometry::STANDARD.data_count() <= array.members.len(),
                 "array {index} has {count} members and standbys in {domain:?}"
             );
         }

@@ -38,6 +38,8 @@ impl Topology {
     pub const SMALL_DOMAINS: Self = Self { host_count: 16, domain_host_count: 2 };
     /// Each array has a domain with 3 members.
     pub const LARGE_DOMAINS: Self = Self { host_count: 18, domain_host_count: 3 };
+    /// Arrays of 10+5, which fill every domain.
+    pub const THREE_ZONES: Self = Self { host_count: 18, domain_host_count: 6 };
 }
 
 /// The load's side of a run.
@@ -111,7 +113,10 @@ impl OperationsTestbed {
             enclave_path: enclave_path.to_owned(),
             last_release: AtomicU32::new(1),
             directory: directory.to_owned(),
-            kinds: kinds.to_vec(),
+            // The other zones have no capacity for the slots of a destroyed one.
+            kinds: (kinds.iter().copied())
+                .filter(|&kind| topology != Topology::THREE_ZONES || kind != StepKind::DomainDestruction)
+                .collect(),
             log: Mutex::new(File::create(directory.join("steps.log"))?),
         })
     }

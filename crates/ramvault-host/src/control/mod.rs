@@ -59,6 +59,8 @@ pub(crate) enum Request {
         #[serde(default)]
         is_header_only: bool,
     },
+    /// `Option<LayoutChange>`: the difference of the host's layout from the generation before it.
+    GetLayoutChange,
     /// `Vec<String>`: the names in the host's `hosts.toml`.
     ListHosts,
     /// [`HostReport`], up to 4 s old and without a layout.
@@ -128,6 +130,7 @@ impl Request {
         match self {
             Self::GetStatus { .. }
             | Self::GetLayout { .. }
+            | Self::GetLayoutChange
             | Self::ListHosts
             | Self::SurveyMembers { .. }
             | Self::ProbePeer { .. }
@@ -174,6 +177,9 @@ impl Request {
 pub(crate) struct LayoutHeader {
     pub volume_id: ArrayId,
     pub generation: u64,
+    /// Whether the host answers `GetLayoutChange`.
+    #[serde(default)]
+    pub has_change: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

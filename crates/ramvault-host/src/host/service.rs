@@ -37,6 +37,7 @@ use crate::control::{
     REQUEST_TIMEOUT, Request, accept_request, generate_random_id,
 };
 use crate::files::{load_json, remove_path};
+use crate::layout::LayoutChange;
 use crate::probe::{CHECK_TIMEOUT, run_probes};
 use crate::status::OwnHost;
 use crate::system::set_nice_offset;
@@ -58,6 +59,8 @@ pub(super) struct Service {
     healing: healing::Healing,
     sessions: Arc<sessions::Sessions>,
     layout: Mutex<Option<Arc<Layout>>>,
+    /// What led to `layout`, for the hosts that a publication has not reached yet.
+    layout_change: Mutex<Option<Arc<LayoutChange>>>,
     /// Saving `layout` has failed, and is retried.
     is_layout_unsaved: AtomicBool,
     /// The layout may be from a restored state file, so it permits no voter to leave.
@@ -101,6 +104,7 @@ impl Service {
             sessions: sessions::Sessions::new(),
             parsed_deployment: Mutex::default(),
             layout: Mutex::default(),
+            layout_change: Mutex::default(),
             is_layout_unsaved: AtomicBool::new(false),
             is_layout_unconfirmed: AtomicBool::new(false),
             acceptor: Mutex::new(Acceptor::new_recovering()),
@@ -210,6 +214,7 @@ impl Service {
             request,
             Request::GetStatus { .. }
                 | Request::GetLayout { .. }
+                | Request::GetLayoutChange
                 | Request::GetBuild { .. }
                 | Request::GetVotes
                 | Request::GetBallots
@@ -264,8 +269,10 @@ impl Service {
                 to_value(layout.map(|layout| LayoutHeader {
                     volume_id: layout.volume_id,
                     generation: layout.generation,
+                    has_change: self.layout_change.lock().is_some(),
                 }))
             }
+            Request::GetLayoutChange => to_value(self.layout_change.lock().clone()),
             Request::ListHosts => {
                 to_value(Vec::from_iter(self.load_deployment().hosts.iter().map(|host| host.name.clone())))
             }
@@ -393,6 +400,7 @@ impl Service {
             removal_result = removal_result.and(remove_path(&state_path));
         }
         *self.layout.lock() = None;
+        *self.layout_change.lock() = None;
         self.keyring.set_host_keys(&HostKeys::new());
         self.release_memory();
         *self.creation.lock() = Creation::default();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use super::{Layout, ReportedLayouts};
+use super::{Layout, LayoutChange, ReportedLayouts};
 use crate::control::{HostClient, LayoutHeader, Request, query_hosts};
 
 /// Omits the hosts that do not answer.
@@ -52,4 +52,21 @@ pub(crate) fn download_layouts(
         }
     }
     ReportedLayouts(layouts)
+}
+
+/// Like [`download_layouts`], if the newest claim is of the generation after `base`, and its host sends the change.
+pub(crate) fn download_change(
+    claims: &[(HostClient, LayoutHeader)],
+    base: &Layout,
+    timeout: Duration,
+) -> Option<ReportedLayouts> {
+    let (client, header) = claims.iter().max_by_key(|(_, header)| (header.generation, header.has_change))?;
+    if !header.has_change || header.generation.checked_sub(1) != Some(base.generation) {
+        return None;
+    }
+    let request_change =
+        |client: &HostClient| client.send_request::<Option<LayoutChange>>(Request::GetLayoutChange);
+    let change = query_hosts(vec![client.clone()], timeout, request_change).remove(0).ok()??;
+    let layout = change.apply_to(base, &client.keyring).ok().filter(|layout| layout.validate().is_ok())?;
+    Some(ReportedLayouts(vec![(client.host.name.clone(), Arc::new(layout))]))
 }

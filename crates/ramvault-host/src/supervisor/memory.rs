@@ -19,6 +19,7 @@ const MAX_OWN_VOLUME_COUNT: usize = 2;
 #[derive(Default)]
 pub(super) struct MemorySurvey {
     start_time: Option<Instant>,
+    duration: Duration,
     reservations: Vec<Reservation>,
     own_volumes: VecDeque<u64>,
 }
@@ -120,12 +121,17 @@ impl Supervisor {
         if self.memory_survey.read().start_time.is_some_and(|time| time.elapsed() < max_age) {
             return;
         }
-        let start_time = Some(Instant::now());
+        let start_time = Instant::now();
         let own_pids = self.shared.monitor.list_enclaves().iter().map(|enclave| enclave.pid()).collect();
         let reservations = survey_reservations(&self.directory, &own_pids);
         let mut survey = self.memory_survey.write();
-        if survey.start_time < start_time {
-            (survey.start_time, survey.reservations) = (start_time, reservations);
+        if survey.start_time < Some(start_time) {
+            (survey.start_time, survey.reservations) = (Some(start_time), reservations);
+            survey.duration = start_time.elapsed();
         }
+    }
+
+    pub(crate) fn get_survey_duration(&self) -> Duration {
+        self.memory_survey.read().duration
     }
 }

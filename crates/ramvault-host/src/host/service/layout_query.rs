@@ -10,7 +10,7 @@ use super::Service;
 use super::synchronization::PEER_TIMEOUT;
 use crate::Layout;
 use crate::control::{Request, generate_random_id, query_hosts};
-use crate::layout::{download_layouts, query_headers};
+use crate::layout::{download_change, download_layouts, query_headers};
 
 pub(super) struct LayoutAnswers {
     pub newer_layout: Option<Arc<Layout>>,
@@ -40,7 +40,9 @@ impl Service {
         let answers = query_headers(clients, current.map_or(0, |layout| layout.generation), timeout);
         let without_newer_count = answers.iter().filter(|(_, header)| header.is_none()).count();
         let claims = answers.into_iter().filter_map(|(client, header)| Some((client, header?)));
-        let layouts = download_layouts(claims.collect(), timeout);
+        let claims = Vec::from_iter(claims);
+        let layouts = current.and_then(|current| download_change(&claims, current, timeout));
+        let layouts = layouts.unwrap_or_else(|| download_layouts(claims, timeout));
         let newer_layout = match current {
             Some(current) => {
                 layouts.find_newest(current.volume_id).filter(|layout| layout.is_newer_than(current))

@@ -22,7 +22,10 @@ use crate::system::subtract_host_reserve;
 const CLAIM_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_CLAIM_COUNT: usize = 64;
 /// Reports and successors go by the last survey. A claim always gets a new one.
-const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
+const SURVEY_INTERVALS: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(600));
+/// Within those bounds, the interval is this multiple of a survey's duration. Reading `/proc/locks` blocks every file
+/// lock of the machine, and takes seconds if that has hundreds of daemons.
+const SURVEY_PAUSE_FACTOR: u32 = 100;
 /// The steps of an upgrade share a survey for this long.
 const SURVEY_REUSE_TIME: Duration = Duration::from_secs(5);
 
@@ -91,7 +94,8 @@ impl Service {
 
     pub(super) fn refresh_reservations(&self) {
         self.change_reservation(|_| ());
-        self.supervisor.survey_memory(SURVEY_INTERVAL);
+        let interval = self.supervisor.get_survey_duration() * SURVEY_PAUSE_FACTOR;
+        self.supervisor.survey_memory(interval.clamp(SURVEY_INTERVALS.0, SURVEY_INTERVALS.1));
     }
 
     /// Call it when a drain is held, and before its end starts an enclave.

@@ -12,6 +12,7 @@ use super::creation::Creation;
 use crate::agreement::Acceptor;
 use crate::control::{HostClient, REQUEST_TIMEOUT};
 use crate::files::save_json_with_checksum;
+use crate::layout::LayoutChange;
 use crate::{Deployment, HostConfig, Layout};
 
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -170,6 +171,8 @@ impl Service {
         self.apply_plan(&layout);
         self.reserve_memory(&layout);
         tracing::info!(generation = layout.generation, "layout applied");
+        *self.layout_change.lock() =
+            self.get_layout().and_then(|base| LayoutChange::new(&base, &layout)).map(Arc::new);
         *self.layout.lock() = Some(layout);
         self.is_bootstrapping.store(false, Relaxed);
         self.save_layout();
