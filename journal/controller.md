@@ -65,6 +65,30 @@ With shared enclaves, also one run each:
 
 That move takes four generations, and reserves new standbys on 141 hosts. Each acceptor receives 14 MB, and most other hosts 1 MB. It was 926 MB while a stale `status` made one generation go out whole.
 
+Later, on 250 hosts with 64 homes, one run each of a development build. The first ran on 20 busy CPUs and the second on 12 free ones, so their times do not compare.
+
+| | before | after | by |
+|---|---|---|---|
+| `create`, connections | 99,000 | 20,000 | only hosts that share an array probe each other |
+| `create` | 26 s and 2.4 GB | 20 s and 2.0 GB | nearly all bytes are the enclave, 7 MB for each host |
+| `status`, connections | 15,300 | 4,700, in 0.2 s | each address is probed once, not once per array |
+| Moving one host's slots | 247 MB, 76,000 connections | 17 MB, 15,000 connections, 7 s and 2 generations | see below |
+| Idle, cores per daemon | 0.0041 | 0.0030 and 0.0036 | `hosts.toml` is parsed only when it changes |
+
+"Before" already keeps a group's standbys on their hosts. The move's other changes were not measured one by one:
+
+- A vote names its base by the signature, and carries a `LayoutChange`, which has only the changed slots and spare addresses.
+- New standbys and spare addresses take one generation.
+- While slots move, the command polls only the hosts of their arrays, and only those probe the previous member.
+
+The same build needed 34 s and 230 MB for a move on an overloaded machine. I suspect the hosts that asked a peer during the slow publication, and downloaded the whole layout. A host now gets the change from its peer; that was not measured again.
+
+So five named acceptors would gain nothing. Each acceptor received at most 1 MB in the move, and a zone has at most 5 of the 15 votes.
+A host's own part of the layout would gain CPU time: each host still verifies and saves 1 MB per generation, and the daemons used 25 s of CPU time in that move. That is the hosts times the layout, and it is not built.
+
+`create` on 500 hosts did not finish within 90 s on 12 CPUs, beside other tests, and 1,000 were not run. On 250 hosts, about 10 s of `create` and 4 s of a move passed between a memory claim and the next request.
+Each claim surveys the machine, for which every daemon reads the locks of all the others from `/proc/locks`. That grows with the square of the daemons that share a kernel, which separate machines do not. The periodic survey now pauses for 100 times its duration.
+
 On 13 hosts, one daemon's anonymous memory under 800 scrapes:
 
 | glibc heaps | first scrape | 200th | 800th |

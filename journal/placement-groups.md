@@ -64,8 +64,20 @@ I expected the first array's one-member enclaves to take the other members. The 
 ## Rebalance
 
 Greedy: the move that most lowers the sum of the squared loads. No host both gives and takes, so nothing moves twice. 3 hosts added to 13 get 156 of 845 members in 156 moves.
-With one home group they get only 3 cache enclaves, because the group has no more than 13 enclaves. Dividing a running group is not built.
+With one home group they get only 3 cache enclaves, because the group has no more than 13 enclaves. Dividing a running group is not built, because it cannot even out 16 hosts:
+
+- A group of 13 leaves out 3 of the 16. A host in every group has 16/13 of its share, 23% too much. To leave each host out once takes 6 groups, which are 78 enclaves, and the hosts run 48.
+- Splitting single enclaves is no better. An enclave serves one slot, so the 9 enclaves of the new hosts relieve at most 9 of the 13.
+
+With `--members-per-enclave 8`, which lifts that limit, the groups allow it. One run each of a development build: 16 daemons and the signer on 12 CPUs, 64 homes, 64,000 sectors, 1,000 verified updates/s.
+
+| layout | home members per host, against a share of 52 | moved | duration | errors | p99 of each second meanwhile | median otherwise |
+|---|---|---|---|---|---|---|
+| Default | 13 hosts with 64 | 3 cache members | 2.3 s | 0 | 16 to 28 ms | 1.2 ms |
+| 8 members per enclave | 8 with 48 and 8 with 56 (7.7%) | 147; 144 are home members, the least for those shares | 6.4 s | 0 | 20 to 63 ms | 1.8 ms |
+
+The p99 misses the target of twice the steady one. It rises even for 15 MiB, so I suspect the daemons, which all apply each generation and answer each poll at once on the signer's CPUs. That is not traced.
 
 ## Parity
 
-`10 + p` slots with at most `p` per domain need `p = 5` in three domains and `p = 4` in four. Three domains are then full, so no standby fits, although one that served only the slots of its own domain would.
+`10 + p` slots with at most `p` per domain need `p = 5` in three domains and `p = 4` in four. Three domains are then full, so their standbys [serve only their own domain](zones.md).

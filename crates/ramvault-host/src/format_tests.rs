@@ -168,3 +168,26 @@ fn a_layout_change_is_small_and_applies_only_to_its_own_base() {
     base.arrays[0].members[0].host = "other".to_owned();
     assert!(apply_change(&base).unwrap_err().to_string().contains("differs from"));
 }
+
+#[test]
+fn a_compact_vote_restores_its_proposal_only_from_its_own_base() {
+    use crate::agreement::{Ballot, CompactPhase, Phase, Proposal};
+    let (cluster, _root) = open_fixture();
+    let keyring = crate::control::Keyring::load_for_operator(cluster.directory()).unwrap();
+    let [base, layout] = [1, 2].map(|generation| {
+        let mut layout = Layout { generation, ..Layout::clone(&cluster.get_layout()) };
+        keyring.sign_layout(&mut layout).unwrap();
+        std::sync::Arc::new(layout)
+    });
+    let ballot = Ballot { round: 3, proposer_id: 4 };
+    let accept =
+        CompactPhase::new(&base, &Phase::Accept(Proposal { ballot, layout: layout.clone() })).unwrap();
+    let Ok(Phase::Accept(proposal)) = accept.restore_phase(&base, &keyring) else {
+        panic!("expected Accept")
+    };
+    assert_eq!((proposal.ballot, &proposal.layout.signature), (ballot, &layout.signature));
+    let prepare = CompactPhase::new(&base, &Phase::Prepare(ballot)).unwrap();
+    assert!(
+        prepare.restore_phase(&layout, &keyring).unwrap_err().to_string().contains("the vote is not for")
+    );
+}
