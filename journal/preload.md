@@ -101,6 +101,7 @@ A call is slow above 1.5 ms, as 0.5 to 2% were after the load. These runs preced
 
 **Wrong guess:** that a load of a few seconds would leave the minute alone. It meets its goal of 15 s, but at 32 batches it makes about 50,000 calls slow, and the p99 of its seconds is 8 to 16 ms.
 `SCHED_IDLE` disturbed least, but was not adopted: the same threads serve the callers' reads and write-backs, which would starve on a busy machine. A long time slice and `SCHED_BATCH` showed no gain.
+So a short path gets at most 8 batches, the smallest window that was measured, and a longer one 8 for each millisecond.
 
 Uniform cold reads reached 459,000/s. They do not use this path, and the volume thread's profile is still flat.
 

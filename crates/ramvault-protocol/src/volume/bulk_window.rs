@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 const MAX_BATCH_COUNT: usize = 32;
+/// The window has at most this many batches for each whole millisecond of the path, and for a shorter one. There the
+/// load competes with the callers for CPUs, which its own latency does not show.
+const BATCHES_PER_MS: usize = 8;
 /// The queue delay that is allowed on any path. A longer path allows its own latency.
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
 /// The window has at least this fraction of a full batch, and a batch at most this fraction of a larger window.
@@ -57,8 +60,13 @@ impl BulkWindow {
         let step = batch_length.div_ceil(STEP_DIVISOR);
         let sector_count =
             if has_queue { self.sector_count.saturating_sub(step) } else { self.sector_count + step };
-        self.sector_count =
-            sector_count.clamp(self.get_min_sector_count(), MAX_BATCH_COUNT * self.max_batch_length);
+        let path_ms = self
+            .min_latency
+            .max(jitter_limit)
+            .as_millis()
+            .clamp(1, (MAX_BATCH_COUNT / BATCHES_PER_MS) as u128);
+        let max_sector_count = path_ms as usize * BATCHES_PER_MS * self.max_batch_length;
+        self.sector_count = sector_count.clamp(self.get_min_sector_count(), max_sector_count);
     }
 
     /// On a path with jitter, most latencies are far above the minimum whatever the window is. The window may then raise
@@ -101,9 +109,9 @@ mod tests {
 
     #[test]
     fn the_window_fills_its_path_and_at_most_doubles_the_round_trip() {
-        // 100 Mbit/s, 2 Gbit/s, the same with a long path, and one machine.
-        let paths = [(1, 3), (1, 55), (10, 55), (1, 3_000)];
-        for ((round_trip_ms, rate), expected) in paths.into_iter().zip([32, 110, 1_100, 4_096]) {
+        // 100 Mbit/s, 2 Gbit/s, the same with a long path, one machine, and a fast link with a long path.
+        let paths = [(1, 3), (1, 55), (10, 55), (1, 3_000), (10, 3_000)];
+        for ((round_trip_ms, rate), expected) in paths.into_iter().zip([32, 110, 1_100, 1_024, 4_096]) {
             let actual = find_largest_window(round_trip_ms, rate);
             assert!((expected..=expected + 16).contains(&actual), "{actual} sectors, expected {expected}");
         }

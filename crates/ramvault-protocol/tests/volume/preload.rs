@@ -125,7 +125,7 @@ fn an_unreadable_body_fails_only_its_sector_until_that_is_written() {
 }
 
 #[test]
-fn the_background_load_grows_from_128_sectors_to_4096_for_all_homes_together() {
+fn the_background_load_grows_from_128_sectors_to_1024_for_all_homes_together() {
     let config = VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() };
     let mut world = World::new(131_072, 16, 16, config);
     let signer = world.start_signer();
@@ -139,7 +139,7 @@ fn the_background_load_grows_from_128_sectors_to_4096_for_all_homes_together() {
         }
     }
     open_counts.retain(|&count| count > 0);
-    assert_eq!((open_counts[0], open_counts.iter().max()), (128, Some(&4_096)));
+    assert_eq!((open_counts[0], open_counts.iter().max()), (128, Some(&1_024)));
 }
 
 #[test]
