@@ -17,7 +17,7 @@ gRPC clients retry on `UNAVAILABLE` if a service config or an interceptor says s
 The ticket is checked before every other refusal, because `Fenced` or `Overloaded` for a second attempt would claim that the first had no effect.
 It is not given back after a refusal: an earlier attempt may still wait in an abandoned connection, and would then apply after its caller was told that it never will. The price is that a configured retry turns a definite refusal into an unknown outcome.
 
-In the library, a later read settles an unknown outcome. Over a socket the write can arrive after that read. So a read can revoke tickets, and the lock of the tickets is held until a write is submitted.
+In the library, a later read settles an unknown outcome. Over a socket the write can arrive after that read. So a read can revoke tickets, and the lock of the tickets is held until a write is submitted. A read also [waits for a submitted one](bugs/revoking-read-overtook-a-queued-write.md).
 
 ## An update without a lock
 

@@ -1,14 +1,17 @@
-//! The calls that have one answer. Each function submits its operation before it returns its future.
+//! The calls that have one answer. Each function submits its operation before it returns its future, except
+//! a read that waits for a write with a revoked ticket.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use futures_util::future::{Either, select};
+use futures_util::TryFutureExt;
+use futures_util::future::{Either, join_all, select};
 use parking_lot::Mutex;
 use ramvault::{Error, Operation, Sector, Version, Volume};
 use tokio::sync::oneshot;
 
 use crate::messages::{parse_write, require_field};
+use crate::open_writes::{OpenWrites, SharedWrite};
 use crate::proto::accept_request::Correction;
 use crate::proto::error::Kind;
 use crate::proto::read_request::Mode;
@@ -24,10 +27,12 @@ pub(crate) struct Calls {
     volume: Arc<OnceLock<Volume>>,
     /// Held from the use of a ticket until its write is submitted, so that a read which revokes it comes later.
     tickets: Mutex<Tickets>,
+    /// Locked only while `tickets` is.
+    open_writes: Mutex<OpenWrites>,
 }
 
 pub(crate) struct PendingWrite {
-    operation: Operation<Version>,
+    operation: SharedWrite,
     next_ticket: Ticket,
 }
 
@@ -42,7 +47,7 @@ impl PendingWrite {
 
 impl Calls {
     pub fn new(volume: Arc<OnceLock<Volume>>) -> Self {
-        Self { volume, tickets: Mutex::default() }
+        Self { volume, tickets: Mutex::default(), open_writes: Mutex::default() }
     }
 
     /// Returns a handle whose operations end after `timeout`.
@@ -74,15 +79,24 @@ impl Calls {
             .map_err(|_| proto::Error::from_invalid_argument(&format!("mode {} is unknown", request.mode)))?;
         let volume = self.get_volume(timeout)?;
         let mut tickets = self.tickets.lock();
+        let mut open_writes = Vec::new();
         for &ticket in &request.revoked_tickets {
             tickets.use_ticket(ticket).ok();
+            open_writes.extend(self.open_writes.lock().find_write(ticket));
         }
         let ticket = Some(tickets.issue_ticket());
         drop(tickets);
-        let read = match mode {
+        let submit_read = move || match mode {
             Mode::Current => Either::Left(volume.read(request.sector)),
             Mode::Inspect => Either::Left(volume.inspect(request.sector)),
             Mode::Tentative => Either::Right(start_tentative_read(&volume, request.sector)),
+        };
+        // A read takes no lock, so it would overtake a write that the volume has queued and not sent.
+        let read = match open_writes.is_empty() {
+            true => Either::Left(submit_read().err_into()),
+            false => Either::Right(
+                wait_for_writes(open_writes, timeout).and_then(move |()| submit_read().err_into()),
+            ),
         };
         Ok(async move { Ok(proto::ReadResponse { sector: Some(read.await?.into()), ticket }) })
     }
@@ -130,7 +144,9 @@ impl Calls {
                 format!("outcome unknown: this attempt had no effect, but its ticket {cause}, so an earlier one may have");
             proto::Error::new(Kind::OutcomeUnknown, message)
         })?;
-        Ok(PendingWrite { operation: submit()?, next_ticket: tickets.issue_ticket() })
+        let operation = submit()?;
+        let operation = self.open_writes.lock().add_write(ticket, operation);
+        Ok(PendingWrite { operation, next_ticket: tickets.issue_ticket() })
     }
 
     pub fn start_wait_erased(
@@ -142,6 +158,12 @@ impl Calls {
         let operation = self.get_volume(timeout)?.wait_erased(request.sector, version);
         Ok(async { Ok(operation.await.map(|()| proto::WaitErasedResponse {})?) })
     }
+}
+
+async fn wait_for_writes(writes: Vec<SharedWrite>, timeout: Option<Duration>) -> Answer<()> {
+    let result = tokio::time::timeout(timeout.unwrap_or(Duration::MAX), join_all(writes)).await;
+    let message = "unavailable: a write with one of revoked_tickets is still open";
+    result.map(drop).map_err(|_| proto::Error::new(Kind::Unavailable, message.into()))
 }
 
 /// Returns the value that an update sees, before its proof. Unlike `Volume::update`, this never keeps the sector

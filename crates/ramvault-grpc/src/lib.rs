@@ -6,6 +6,7 @@ mod calls;
 mod connection;
 mod errors;
 mod messages;
+mod open_writes;
 mod scan;
 mod server;
 mod service;

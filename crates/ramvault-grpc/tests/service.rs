@@ -177,6 +177,46 @@ async fn a_write_that_arrives_after_the_read_that_revoked_it_has_no_effect() {
     assert_eq!(server.read(1).await, sector);
 }
 
+/// The write waits for its sector's lock, as it does behind a batch that loads from a slow home.
+#[tokio::test]
+async fn a_read_that_revokes_a_queued_write_waits_for_its_outcome() {
+    let cluster = TestVolume::start(CAPACITY);
+    let volume = cluster.attach();
+    let server = TestServer::start_with(std::future::ready(volume.clone())).await;
+    let tickets = server.issue_tickets(1).await;
+    let (unlock_sender, unlock_receiver) = std::sync::mpsc::channel::<()>();
+    let (lock_sender, lock_receiver) = tokio::sync::oneshot::channel();
+    let hold_lock = move |_: &ramvault::Sector| {
+        lock_sender.send(()).unwrap();
+        unlock_receiver.recv().unwrap();
+        None::<Vec<u8>>
+    };
+    let update = std::thread::spawn(move || ramvault::block_on(volume.update(1, hold_lock)).is_ok());
+    lock_receiver.await.unwrap();
+
+    // A proxy repeats the write. The repetition fails at once, and the first attempt stays queued.
+    let writes = vec![create_write(1, None, b"late")];
+    let write = call::Request::Write(proto::WriteRequest { ticket: Some(tickets[0]), writes });
+    let create_read = |revoked_tickets| {
+        call::Request::Read(proto::ReadRequest { sector: 1, mode: Mode::Current.into(), revoked_tickets })
+    };
+    let requests = [write.clone(), write, create_read(tickets), create_read(Vec::new())];
+    let calls =
+        (0..).zip(requests).map(|(id, request)| proto::Call { id, timeout_us: 0, request: Some(request) });
+    let mut replies = server.get_client().execute(stream::iter(calls)).await.unwrap().into_inner();
+    let mut results = BTreeMap::new();
+    while let Some(reply) = replies.message().await.unwrap() {
+        results.insert(reply.id, reply.result.unwrap());
+        if reply.id == 3 {
+            unlock_sender.send(()).unwrap();
+        }
+    }
+    assert!(update.join().unwrap());
+    assert!(matches!(&results[&1], reply::Result::Error(error) if error.kind() == Kind::OutcomeUnknown));
+    let reply::Result::Read(response) = &results[&2] else { panic!("{:?}", results[&2]) };
+    assert_eq!(response.sector.as_ref().unwrap().version, server.read(1).await.version);
+}
+
 #[tokio::test]
 async fn an_incomplete_or_invalid_write_is_refused_with_its_cause() {
     let cluster = TestVolume::start(CAPACITY);
