@@ -173,7 +173,7 @@ impl Worker {
         let chain = self.load_chain(&mut catalog);
 
         let snapshot_time = Instant::now();
-        let export = Export::start_next(&volume, key, &catalog, chain.as_ref(), &shared.options)?;
+        let export = Export::start_next(&volume, key, &mut catalog, chain.as_ref(), &shared.options)?;
         let backup = shared.write_backup(export, snapshot_time)?;
 
         if may_start_full && self.is_background_idle() {

@@ -227,6 +227,17 @@ impl Catalog {
         Ok(chain)
     }
 
+    /// Returns the backup that the next increment of `chain` continues.
+    ///
+    /// If the newest is a full backup beside the increments, that is the increment before it. The next one then has the
+    /// writes between their snapshots too, so the increments have no gap if the full backup is damaged.
+    pub(crate) fn find_parent(&mut self, chain: &Chain) -> Arc<Backup> {
+        let newest = chain.get_newest();
+        let increment = self.load_backup(BackupName { sequence: newest.manifest.sequence, is_full: false });
+        let increment = increment.ok().filter(|increment| increment.manifest_digest == newest.get_link());
+        increment.unwrap_or_else(|| Arc::clone(newest))
+    }
+
     /// Returns the intact backups before `chain`, newest first, and the refusal of each other one.
     ///
     /// It fails if one has a later version than `chain`, which then comes from another copy of the directory.

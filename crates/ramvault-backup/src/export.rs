@@ -48,7 +48,7 @@ pub fn export_backup(
     let mut catalog = Catalog::open(&options.directory, key.get_verifying_key())?;
     delete_abandoned_directories(&catalog.directory, volume.epoch())?;
     let chain = load_continuable_chain(&mut catalog, options).ok().filter(|_| !is_full);
-    Export::start_next(volume, key, &catalog, chain.as_ref(), options)?.write_backup(|sector_count| {
+    Export::start_next(volume, key, &mut catalog, chain.as_ref(), options)?.write_backup(|sector_count| {
         report_progress(sector_count);
         Ok(())
     })
@@ -79,19 +79,16 @@ impl Export {
     pub fn start_next(
         volume: &Volume,
         key: &ManifestSigningKey,
-        catalog: &Catalog,
+        catalog: &mut Catalog,
         chain: Option<&Chain>,
         options: &BackupOptions,
     ) -> Result<Self, BackupError> {
-        let position = chain.map_or(Position::NewChain, |chain| Position::IncrementOf(chain.get_newest()));
-        Self::start(
-            volume,
-            key,
-            catalog,
-            position,
-            &chain.map(list_retried_sectors).unwrap_or_default(),
-            options,
-        )
+        let Some(chain) = chain else {
+            return Self::start(volume, key, catalog, Position::NewChain, &[], options);
+        };
+        let parent = catalog.find_parent(chain);
+        let retried_sectors = list_retried_sectors(chain, &parent);
+        Self::start(volume, key, catalog, Position::IncrementOf(&parent), &retried_sectors, options)
     }
 
     /// An increment also has `extra_sectors`, whatever their versions.
@@ -147,14 +144,14 @@ fn read_batch_with_retries(scan: &mut Scan) -> Result<Option<Vec<ScanItem>>, ram
     block_on(scan.next_batch())
 }
 
-/// Returns the sectors that `chain` has without a value, and that may get one without a new version.
+/// Returns the sectors that `chain` or `parent` has without a value, and that may get one without a new version.
 ///
 /// The full backup's are among them because it may have finished after the increment that follows it.
-fn list_retried_sectors(chain: &Chain) -> Vec<u64> {
-    let newest = &chain.get_newest().manifest;
-    let mut sectors = &chain.get_full().manifest.unread_sectors | &newest.unread_sectors;
-    if newest.lost_sectors.len() <= MAX_RETRIED_LOST_SECTORS {
-        sectors |= &newest.lost_sectors;
+fn list_retried_sectors(chain: &Chain, parent: &Backup) -> Vec<u64> {
+    let mut sectors = &chain.get_full().manifest.unread_sectors | &parent.manifest.unread_sectors;
+    let lost_sectors = &chain.get_newest().manifest.lost_sectors | &parent.manifest.lost_sectors;
+    if lost_sectors.len() <= MAX_RETRIED_LOST_SECTORS {
+        sectors |= lost_sectors;
     }
     sectors.into_iter().map(u64::from).collect()
 }

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use ramvault::testing::TestVolume;
 use ramvault::{OnlineMigrationSpec, Options, SectorState, SectorUpdate, Volume, block_on};
-use ramvault_backup::{BackupError, BackupLoop, BackupOptions, Content, Defect, Record, export_backup};
+use ramvault_backup::{
+    BackupError, BackupLoop, BackupOptions, BackupWriter, Content, Defect, Position, Record, export_backup,
+};
 
 use crate::support::*;
 
@@ -106,6 +108,28 @@ fn every_backup_during_transfers_has_the_exact_total() {
         while stream.read_part(|record| total += u64::from(record.get_data().unwrap()[0])).unwrap() {}
         assert_eq!(total, 100 * CAPACITY / 2, "{name}");
     }
+}
+
+#[test]
+fn the_increments_bridge_a_damaged_full_backup_that_is_moved_away() {
+    let (_cluster, volume, store) = start_volume();
+    let options = create_options(&store);
+    export_backup(&volume, &options, false, drop).unwrap();
+    let increment = export_backup(&volume, &options, false, drop).unwrap();
+    volume.discard(1).wait().unwrap();
+
+    // As in the loop, the full backup's snapshot follows the increment. It is published before the next one starts.
+    let snapshot = block_on(volume.snapshot()).unwrap();
+    let (position, description) = (Position::FullAfter(&increment), (CAPACITY, snapshot.version()));
+    let writer =
+        BackupWriter::new(&store.open_catalog(), position, description, &store.key, &store.recipients);
+    let full = writer.write_backup(snapshot.scan().flat_map(Result::unwrap).map(Ok)).unwrap();
+    volume.write(2, b"later").wait().unwrap();
+    export_backup(&volume, &options, false, drop).unwrap();
+    assert_eq!(store.read_state().unwrap(), read_volume(&volume));
+
+    fs::remove_dir_all(full.path).unwrap();
+    assert_eq!(store.read_state().unwrap(), read_volume(&volume));
 }
 
 #[test]
