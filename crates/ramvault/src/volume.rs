@@ -61,6 +61,7 @@ impl Attachment {
     }
 
     pub async fn hand_over(&self, successor: Volume) {
+        self.driver.successor_id.get_or_init(|| successor.get_attachment().description.id);
         self.driver.hand_over(Arc::clone(self.successor.get_or_init(|| successor).get_driver())).await;
     }
 }

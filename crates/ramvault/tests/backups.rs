@@ -1,14 +1,15 @@
 //! Snapshots, restores and unverified sectors, through the library on real members.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use ramvault::testing::TestVolume;
 use ramvault::{
     BatchWrite, CopyOutcome, Error, InvalidArgument, MAX_SNAPSHOTS, MigrationError, MigrationReport,
-    MigrationSpec, OfferMode, Options, Overload, RestoreSpec, Scan, ScanItem, ScanValue, Sector, SectorState,
-    SectorUpdate, Version, Volume, block_on, migrate_volume, restore_volume,
+    MigrationSpec, MigrationStep, OfferMode, OnlineMigrationSpec, Options, Overload, RestoreSpec, Scan,
+    ScanItem, ScanValue, Sector, SectorState, SectorUpdate, Version, Volume, block_on, migrate_volume,
+    restore_volume,
 };
 
 const CAPACITY: u64 = 600;
@@ -236,4 +237,55 @@ fn a_migration_and_a_scan_keep_the_mark() {
             value => assert_eq!((sector, value), (3, ScanValue::Lost(None))),
         }
     }
+}
+
+#[test]
+fn an_online_migration_keeps_the_marks_and_the_acceptances_during_its_copy() {
+    let source = create_restored_volume();
+    let (volume, target) =
+        (attach(&source, create_uncached_options()), source.start_migration_target(CAPACITY));
+    // The acceptance of an unwritten sector changes no version.
+    let (accepted_count, is_cut_over) = (AtomicU64::new(0), AtomicBool::new(false));
+    let accept_sector = |step, _, _| {
+        if step != MigrationStep::Cutover && !is_cut_over.load(Ordering::Relaxed) {
+            let sector = 4 + accepted_count.fetch_add(1, Ordering::Relaxed);
+            assert_eq!(volume.accept(sector, Version::UNWRITTEN).wait(), Ok(Version::UNWRITTEN));
+        } else {
+            is_cut_over.store(true, Ordering::Relaxed);
+        }
+    };
+    let spec = OnlineMigrationSpec::new(&target.credential, &target.addresses);
+    volume.migrate_to(&OnlineMigrationSpec { report_progress: &accept_sector, ..spec }).unwrap();
+
+    let expected = Vec::from_iter((0..3).chain(4 + accepted_count.into_inner()..CAPACITY));
+    let assert_marks = |volume: &Volume| {
+        assert_eq!(block_on(volume.list_unverified_sectors(0, usize::MAX)).unwrap(), expected);
+        (0..3).for_each(|sector| assert_refuses_calls(volume, sector, Version::UNWRITTEN));
+        assert_eq!(volume.read(4).wait().unwrap().state(), SectorState::Unwritten);
+    };
+    assert_marks(&volume);
+    assert_marks(&attach(&target, create_uncached_options()));
+}
+
+#[test]
+fn a_cutover_fails_an_open_scan_and_the_next_increment_has_the_writes_to_both_volumes() {
+    let source = TestVolume::start(CAPACITY);
+    let (volume, target) =
+        (attach(&source, create_uncached_options()), source.start_migration_target(CAPACITY));
+    volume.write(1, b"unchanged").wait().unwrap();
+    let snapshot = block_on(volume.snapshot()).unwrap();
+    let (since, mut scan) = (snapshot.version(), snapshot.scan());
+    scan.next().unwrap().unwrap();
+    volume.write(2, b"before").wait().unwrap();
+    volume.migrate_to(&OnlineMigrationSpec::new(&target.credential, &target.addresses)).unwrap();
+    volume.discard(3).wait().unwrap();
+
+    for _ in 0..2 {
+        let result = scan.next().expect("an incomplete scan has no end");
+        assert!(
+            matches!(result, Err(Error::InvalidArgument(InvalidArgument::InactiveVolume { .. }))),
+            "{result:?}"
+        );
+    }
+    assert_eq!(block_on(volume.list_changed_sectors(since)).unwrap(), [2, 3]);
 }

@@ -5,14 +5,14 @@ use std::mem;
 use std::sync::Arc;
 
 use futures_channel::oneshot;
-use ramvault_protocol::Timestamp;
 use ramvault_protocol::volume::{Operation, VolumeStatus};
+use ramvault_protocol::{Lifecycle, Timestamp};
 
 use super::call::{Call, Input, Request};
 use super::owner::Owner;
 use super::{Driver, mailbox};
-use crate::Error;
 use crate::operation::{OutcomeReceiver, OutcomeSender};
+use crate::{Error, InvalidArgument};
 
 pub(super) enum MigrationInput {
     /// It is never held, and does not count as a call.
@@ -73,7 +73,11 @@ impl Driver {
                 successor.send_call(call, Some(self.clock_origin));
             }
             Input::Close(_) => successor.send_input(input),
-            Input::Migration(input) => input.refuse(Error::Closed),
+            // `Closed` would tell a scan's caller that its `Volume` no longer serves.
+            Input::Migration(input) => {
+                let lifecycle = Lifecycle::Retired { successor: self.successor_id.get().copied() };
+                input.refuse(Error::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }));
+            }
             Input::CancelUpdate(_) | Input::WaitFenced { .. } => {}
         }
     }

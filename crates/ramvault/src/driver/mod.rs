@@ -70,6 +70,8 @@ pub(crate) struct Driver {
     metrics: Mutex<Metrics>,
     /// After an online migration, it gets every input that `inputs` refuses.
     successor: OnceLock<Arc<Self>>,
+    /// The volume of `successor`, and set before it.
+    pub successor_id: OnceLock<crate::VolumeId>,
     /// When `start_close` was first called. A cutover holds that input.
     pub close_time: OnceLock<Instant>,
 }
@@ -89,6 +91,7 @@ impl Driver {
             has_thread_failed: AtomicBool::new(false),
             metrics: Mutex::default(),
             successor: OnceLock::new(),
+            successor_id: OnceLock::new(),
             close_time: OnceLock::new(),
         }
     }

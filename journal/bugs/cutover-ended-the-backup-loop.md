@@ -1,0 +1,11 @@
+# An online migration's cutover ended the backup loop
+
+**Found by** a model tester, with the first test of a scan that is open at a cutover.
+
+**Schedule.** A backup's scan is between two batches, as while the disk writes a part, when an online migration hands over to the new volume.
+
+**Effect.** The old driver answered the next batch with `Closed`. The loop takes that for the end of its volume, so it stopped for good, without a log line or a counted failure. The new volume had no backup, and only the age's alert would have shown it.
+
+**Fix.** After a hand-over, the old driver answers `InactiveVolume` with the successor's id, as it does for a call that is open at the retirement. The loop counts one failure, and starts the new volume's chain.
+
+**Test.** `a_cutover_fails_an_open_scan_and_the_next_increment_has_the_writes_to_both_volumes`.
