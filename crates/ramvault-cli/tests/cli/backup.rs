@@ -1,6 +1,7 @@
 //! `export`, `restore` and the example signer's backups, through the losses that they are for.
 
 mod power_loss;
+mod several_volumes;
 mod signer;
 
 use std::io::{BufRead, BufReader};

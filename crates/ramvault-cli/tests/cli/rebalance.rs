@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::updates::UpdateLoad;
 use crate::support::{LITERAL, TestCluster, assert_refusal, assert_success};
+use crate::volumes::{SIZE, add_volume, wait_for_healthy_volume};
 
 const DOMAINS: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
 
@@ -58,6 +59,26 @@ fn a_rebalance_gives_added_hosts_their_share_of_members() {
 #[test]
 fn a_rebalance_moves_whole_enclaves_to_added_hosts() {
     rebalance_under_load(&[], "8 slots in 2 enclaves", [4, 4, 4, 4, 4, 8, 8, 8, 8]);
+}
+
+#[test]
+fn a_rebalance_moves_the_members_of_every_volume() {
+    let (first, _hosts) = start_with_two_empty_hosts(&[]);
+    let path = first.directory().join("hosts.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.split_once("[[host]]\nname = \"h7\"").unwrap().0).unwrap();
+    let second = add_volume(&first, &SIZE);
+    std::fs::write(path, text).unwrap();
+    let second = second.reopen();
+    let loads = [&first, &second].map(|cluster| UpdateLoad::start(cluster.attach()));
+
+    assert_success(second.run(&["rebalance"]));
+    assert!(run_for_text(&first, &["rebalance"]).contains("moved 0 slots"));
+    for (load, cluster) in loads.into_iter().zip([&first, &second]) {
+        let status = wait_for_healthy_volume(cluster);
+        assert!(status.iter_members().any(|member| ["h7", "h8"].contains(&member.host.as_str())));
+        load.verify_with(|| cluster.attach());
+    }
 }
 
 #[test]

@@ -15,9 +15,9 @@ use crate::support::updates::UpdateLoad;
 use crate::support::{LITERAL, TestCluster, assert_refusal, assert_success, create_command, wait_until};
 
 const DOMAINS: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
-const SIZE: [&str; 2] = ["--arrays=2", "--sectors=400"];
+pub const SIZE: [&str; 2] = ["--arrays=2", "--sectors=400"];
 
-fn start_deployment(arguments: &[&str]) -> (TestCluster, Vec<TestHost>) {
+pub fn start_deployment(arguments: &[&str]) -> (TestCluster, Vec<TestHost>) {
     TestDeployment::start(&DOMAINS, "").create_volume(&[&SIZE, arguments].concat())
 }
 
@@ -31,14 +31,14 @@ fn run_addition(source: &TestCluster, directory: &Path, arguments: &[&str]) -> O
     create_addition(source, directory).args(arguments).output().unwrap()
 }
 
-fn add_volume(source: &TestCluster, arguments: &[&str]) -> TestCluster {
+pub fn add_volume(source: &TestCluster, arguments: &[&str]) -> TestCluster {
     let directory = tempfile::tempdir().unwrap();
     assert_success(run_addition(source, directory.path(), arguments));
     TestCluster::adopt(directory)
 }
 
 /// Returns the first status of the directory's volume in which every member votes and has answered.
-fn wait_for_healthy_volume(cluster: &TestCluster) -> ClusterStatus {
+pub fn wait_for_healthy_volume(cluster: &TestCluster) -> ClusterStatus {
     let mut status = None;
     wait_until("the volume is healthy", || {
         status.insert(cluster.cluster().get_volume_status().unwrap()).is_healthy()

@@ -106,8 +106,9 @@ fn restore_every_sector(
     reader: &BackupReader,
 ) -> Result<MigrationReport> {
     let newest = &reader.get_chain().get_newest().manifest;
+    let source = arguments.attach.cluster.open().ok();
     ensure!(
-        arguments.attach.force || !is_source_alive(&arguments.attach.cluster, key),
+        arguments.attach.force || !source.iter().chain([target]).any(|cluster| is_source_alive(cluster, key)),
         "volume {} still has its cache array, so it need not lose a write. Restore it in place, or create the new volume \
          with --import-from. --force makes a second copy of its keys anyway",
         key.volume_id
@@ -133,15 +134,13 @@ fn restore_every_sector(
     restore_volume(&spec, &mut reader.read_sectors()?.iter_items()).map_err(|error| explain_error(&error))
 }
 
-/// It catches an operator's mistake. A hostile host can hide the volume.
-fn is_source_alive(arguments: &ClusterArguments, key: ManifestVerifyingKey) -> bool {
-    let source = arguments
-        .open()
-        .ok()
-        .filter(|source| source.get_volume().is_ok_and(|volume| volume.id == key.volume_id.0));
-    source.and_then(|source| source.get_volume_status().ok()?.arrays.pop()).is_some_and(|cache| {
+/// It looks at every volume of the deployment, and catches an operator's mistake. A hostile host can hide the volume.
+fn is_source_alive(cluster: &Cluster, key: ManifestVerifyingKey) -> bool {
+    let status = cluster.get_status();
+    let source = status.volumes.iter().find(|volume| volume.volume == key.volume_id.to_string());
+    source.and_then(|source| status.arrays[source.arrays.clone()].last()).is_some_and(|cache| {
         matches!(cache.state, ArrayState::Healthy | ArrayState::Degraded | ArrayState::Recoverable)
-            && cache.lifecycle.is_some_and(|lifecycle| lifecycle.state == LifecycleState::Active)
+            && cache.lifecycle.as_ref().is_some_and(|lifecycle| lifecycle.state == LifecycleState::Active)
     })
 }
 

@@ -30,7 +30,7 @@ fn run_signer_until_power_loss(domains: &[&str]) -> (TestCluster, Vec<TestHost>,
     (cluster, hosts, store)
 }
 
-fn reboot_hosts(hosts: &mut [TestHost]) {
+pub fn reboot_hosts(hosts: &mut [TestHost]) {
     hosts.iter_mut().for_each(TestHost::kill);
     hosts.iter_mut().for_each(TestHost::start);
 }
