@@ -127,20 +127,31 @@ class Volume:
         return self._read(sector, messages.ReadRequest.MODE_INSPECT, self._compute_deadline(timeout))[0]
 
     def accept(
-        self, sector: int, expected: Version, data: bytes | None = None, *, timeout: float | None = None
+        self,
+        sector: int,
+        expected: Version,
+        data: bytes | None = None,
+        *,
+        discard: bool = False,
+        timeout: float | None = None,
     ) -> Version:
-        """Lets an unverified sector serve again, with its own content or with `data`."""
+        """Lets an unverified sector serve again: with its own content, with `data`, or as a tombstone."""
+        if discard and data is not None:
+            raise ValueError("data and discard are both set, expected at most one")
         deadline = self._compute_deadline(timeout)
         request = messages.AcceptRequest(
             sector=sector,
             expected_version=encode_version(expected),
             data=data,
+            discard=discard or None,
             ticket=self._issue_ticket(deadline),
         )
         return self._write("Accept", request, deadline)
 
     def scan(self, since: Version | None = None) -> Scan:
         """Takes a snapshot of all sectors, or of those changed since an earlier scan's version."""
+        # The stream has no deadline, so it must not wait for a server that is down.
+        self.describe()
         request = messages.ScanRequest(since=None if since is None else encode_version(since))
         responses = self._channel.unary_stream(
             SERVICE_PATH + "Scan", messages.ScanRequest.SerializeToString, messages.ScanResponse.FromString

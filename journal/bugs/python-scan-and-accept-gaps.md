@@ -1,0 +1,8 @@
+# Python's `scan` did not wait for the server, and `accept` could not delete
+
+**Found by** a model tester, who followed the runbook for a power cut in Python.
+
+- Every other call waits for a server that is starting, but `scan` failed at once. It now begins with `describe`, which has the timeout.
+- The runbook says to repeat deletions. `accept` had no way to discard, so a deleted wallet served between `accept` and `discard`, and for good after a crash in between. It now takes `discard=True`.
+
+**Test.** `test_a_stopped_servers_last_backup_is_restored_and_accepted`.
