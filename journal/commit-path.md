@@ -246,6 +246,21 @@ A cell is the mean of the fastest 90%, and then of the calls around the p99. The
   On a busy Zen 5 machine that stage fell from 37 us to between 5 and 11. A parity member's job now reads the whole stripe, so the senders read 30 KB per update instead of 8.
 - **Three serial cache misses** of the volume thread are gone or prefetched: a body's length, a decision's operation, and a line's neighbors in the write-back queue. They were 4.0%, 3.6% and 3.2% of its profile at the peak on that machine, and then under 0.7%, 2.0% and 0.8%.
 
+### All changes together
+
+Three alternating runs on one VM, each with a new volume. A phase took 3 s, or 2 s at 200,000/s.
+
+| measure | before | after |
+|---|---|---|
+| 20,000/s: p50 | 849, 745, 725 | 641, 637, 586 |
+| p99 | 1,993, 1,481, 1,506 | 1,351, 1,388, 1,231 |
+| cores | 6.9, 6.8, 6.7 | 7.6, 7.6, 7.5 |
+| 200,000/s: p99 in ms | 13.1, 6.2, 7.0 | 6.0, 6.1, 5.3 |
+| peak, in thousands per second | 244, 275, 270 | 251, 251, 266 |
+
+The lower latency costs 0.8 cores, all in the enclaves, which wake more often. The peak's median is 7% lower, though inside the earlier range. It was not profiled against the earlier code.
+The targets of 0.85 ms on 5.5 cores, 5 ms at 200,000/s and 330,000 updates/s are missed.
+
 ### What gained nothing
 
 Four phases each, alternating. The last of each row is from a disturbed host.
