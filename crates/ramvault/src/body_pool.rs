@@ -26,7 +26,8 @@ const RELEASE_INTERVAL: Duration = Duration::from_millis(100);
 const RESERVED_SLOT_COUNT: usize = 32;
 
 thread_local! {
-    static RESERVED_SLOTS: RefCell<Vec<Slot>> = const { RefCell::new(Vec::new()) };
+    /// As bodies, they return to the pool when the thread exits.
+    static RESERVED_SLOTS: RefCell<Vec<PooledBody>> = const { RefCell::new(Vec::new()) };
 }
 
 static POOL: LazyLock<BodyPool> = LazyLock::new(|| BodyPool::new(MAX_FREE_SLOTS));
@@ -82,7 +83,7 @@ impl Slot {
     }
 }
 
-/// `slot` is `None` only during the drop.
+/// `slot` is `None` only just before or during the drop.
 struct PooledBody {
     slot: Option<Slot>,
     pool: &'static BodyPool,
@@ -177,19 +178,19 @@ impl BodyPool {
         Arc::new(BodyBytes::Pooled { bytes, length: SECTOR_BYTES })
     }
 
-    fn take_unused_slot(&self) -> Option<Slot> {
-        let take_slot = |slots: &RefCell<Vec<Slot>>| {
+    fn take_unused_slot(&'static self) -> Option<Slot> {
+        let take_slot = |slots: &RefCell<Vec<PooledBody>>| {
             let mut slots = slots.borrow_mut();
             if slots.is_empty() {
                 self.reserve_slots(&mut slots);
             }
-            slots.pop()
+            slots.pop()?.slot.take()
         };
         RESERVED_SLOTS.try_with(take_slot).ok()?
     }
 
     /// It does not touch the slots, so no page fault holds the lock.
-    fn reserve_slots(&self, slots: &mut Vec<Slot>) {
+    fn reserve_slots(&'static self, slots: &mut Vec<PooledBody>) {
         let mut unused = lock_mutex(&self.unused);
         let Some(Slot { block, offset }) = unused.next_slot.take().or_else(|| unused.start_block()) else {
             return;
@@ -198,7 +199,8 @@ impl BodyPool {
         let create_slot = |offset| Slot { block: Arc::clone(&block), offset };
         unused.next_slot = (end < BLOCK_BYTES).then(|| create_slot(end));
         drop(unused);
-        slots.extend((offset..end).step_by(SECTOR_BYTES).rev().map(create_slot));
+        let create_body = |offset| PooledBody { slot: Some(create_slot(offset)), pool: self };
+        slots.extend((offset..end).step_by(SECTOR_BYTES).rev().map(create_body));
     }
 
     /// The volume thread frees a whole volume, so the system calls for the surplus run on another thread.
@@ -247,6 +249,18 @@ mod tests {
         drop(clone);
         let body = pool.allocate_body(&[]);
         assert_eq!((body.as_ptr(), &body[..]), (address, &[0; SECTOR_BYTES][..]));
+    }
+
+    #[test]
+    fn a_thread_that_exits_returns_its_reserved_slots() {
+        let allocate_in_thread =
+            |pool: &'static BodyPool| std::thread::spawn(|| pool.allocate_body(&[1])).join().unwrap();
+        let pool = create_pool(MAX_FREE_SLOTS);
+        let bodies = Vec::from_iter((0..RESERVED_SLOT_COUNT).map(|_| allocate_in_thread(pool)));
+        let offsets = bodies.iter().map(|body| body.as_ptr().addr() - bodies[0].as_ptr().addr());
+        assert_eq!(offsets.max(), Some((RESERVED_SLOT_COUNT - 1) * SECTOR_BYTES));
+        // A full free list makes the exiting thread start another.
+        assert_eq!(allocate_in_thread(create_pool(0))[0], 1);
     }
 
     #[test]
