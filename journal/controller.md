@@ -86,7 +86,7 @@ The same build needed 34 s and 230 MB for a move on an overloaded machine. I sus
 So five named acceptors would gain nothing. Each acceptor received at most 1 MB in the move, and a zone has at most 5 of the 15 votes.
 A host's own part of the layout would gain CPU time: each host still verifies and saves 1 MB per generation, and the daemons used 25 s of CPU time in that move. That is the hosts times the layout, and it is not built.
 
-`create` on 500 hosts did not finish within 90 s on 12 CPUs, beside other tests, and 1,000 were not run. On 250 hosts, about 10 s of `create` and 4 s of a move passed between a memory claim and the next request.
+`create` on 500 hosts did not finish within 90 s on 12 CPUs, beside other tests and by mistake with an older enclave build, and 1,000 were not run. On 250 hosts, about 10 s of `create` and 4 s of a move passed between a memory claim and the next request.
 Each claim surveys the machine, for which every daemon reads the locks of all the others from `/proc/locks`. That grows with the square of the daemons that share a kernel, which separate machines do not. The periodic survey now pauses for 100 times its duration.
 
 On 13 hosts, one daemon's anonymous memory under 800 scrapes:

@@ -48,4 +48,4 @@ The zone's first hosts start standbys for the slots of its later ones, whose gra
 
 ## What assumed 13 slots
 
-`status`, the alerts and `bench --fault` take the counts from the geometry. The operations chaos checked a limit of 3, and had no topology with fewer than 6 domains; it now has `--three-zones`. The other chaos runs still start only 10+3.
+`status`, the alerts and `bench --fault` take the counts from the geometry. The operations chaos checked a limit of 3, and had no topology with fewer than 6 domains; it now has `--three-zones`, and passed seed 1 with 51 faults and commands in 105 s. The other chaos runs still start only 10+3.
