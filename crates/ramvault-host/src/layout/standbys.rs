@@ -21,7 +21,7 @@ pub struct StandbyLayout {
     pub host: String,
     /// The advertised address.
     pub address: SocketAddr,
-    /// It serves only the slots whose hosts are in its own failure domain. Set only if [`Layout::is_zonal`].
+    /// It serves only the slots whose hosts are in its own failure domain. Set only if `Layout::is_zonal`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_domain_local: bool,
 }
