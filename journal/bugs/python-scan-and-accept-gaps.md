@@ -1,7 +1,8 @@
-# Python's `scan` did not wait for the server, and `accept` could not delete
+# Python's failed scan passed for complete, and `accept` could not delete
 
 **Found by** a model tester, who followed the runbook for a power cut in Python.
 
+- A scan's items were a generator. A caller that caught `UnavailableError` and continued the loop got a normal end, and so a partial total. The error now repeats (`test_a_failed_scan_never_passes_for_a_complete_one`).
 - Every other call waits for a server that is starting, but `scan` failed at once. It now begins with `describe`, which has the timeout.
 - The runbook says to repeat deletions. `accept` had no way to discard, so a deleted wallet served between `accept` and `discard`, and for good after a crash in between. It now takes `discard=True`.
 

@@ -5,6 +5,7 @@ import random
 import threading
 import time
 import urllib.parse
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from typing import Self, TypeVar
 
@@ -156,21 +157,8 @@ class Volume:
         responses = self._channel.unary_stream(
             SERVICE_PATH + "Scan", messages.ScanRequest.SerializeToString, messages.ScanResponse.FromString
         )(request)
-
-        def iterate_items() -> Iterator[tuple[int, Sector | Absence]]:
-            try:
-                for item in (item for response in responses for item in response.items):
-                    yield (
-                        item.sector,
-                        decode_sector(item.stored) if item.HasField("stored") else Absence(item.absence),
-                    )
-            except grpc.RpcError as failure:
-                raise convert_error(failure, is_write=False) from None
-            finally:
-                responses.cancel()
-
         try:
-            return Scan(decode_version(next(responses).snapshot_version), iterate_items())
+            return Scan(decode_version(next(responses).snapshot_version), _ScanItems(responses))
         except grpc.RpcError as failure:
             raise convert_error(failure, is_write=False) from None
 
@@ -247,6 +235,23 @@ class Volume:
             conflict = ConflictError(f"conflict: sector {sector} has {actual}, expected {expected}")
             conflict.sector, conflict.actual = sector, actual
             raise _RetryUpdateError(conflict)
+
+
+class _ScanItems(Iterator[tuple[int, Sector | Absence]]):
+    """Not a generator, which would end normally after an error. Dropping it cancels the call."""
+
+    def __init__(self, responses: Iterator[messages.ScanResponse]) -> None:
+        self._responses = responses
+        self._items: deque[messages.ScanItem] = deque()
+
+    def __next__(self) -> tuple[int, Sector | Absence]:
+        try:
+            while not self._items:
+                self._items.extend(next(self._responses).items)
+        except grpc.RpcError as failure:
+            raise convert_error(failure, is_write=False) from None
+        item = self._items.popleft()
+        return item.sector, decode_sector(item.stored) if item.HasField("stored") else Absence(item.absence)
 
 
 class _RetryUpdateError(Exception):
