@@ -1,6 +1,7 @@
 //! A local cluster with the proxy on every link, and the faults that a host can inflict on its processes.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::Path;
@@ -23,6 +24,7 @@ use crate::proxy::{Parties, Proxy, ProxyConfig};
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const STOP_POLL_INTERVAL: Duration = Duration::from_micros(200);
 /// Per slot: 2 sockets for each of 6 peer and 2 signer connections, a listener, and 4 in the supervisor.
 const DESCRIPTORS_PER_SLOT: u64 = 22;
 
@@ -39,12 +41,27 @@ pub struct Testbed {
 pub struct PausedProcess(Pid);
 
 impl PausedProcess {
-    /// Sends SIGSTOP to `pid`, which must be a child of this process.
+    /// Sends SIGSTOP to `pid`, which must be a child of this process, and returns once none of its threads runs. The
+    /// others keep running until the one that receives the signal gets a CPU.
     pub fn pause(pid: u32) -> Result<Self> {
         let process = Pid::from_raw(pid as i32).context("pid is 0")?;
         kill_process(process, Signal::STOP).with_context(|| format!("cannot pause pid {pid}"))?;
-        Ok(Self(process))
+        let paused_process = Self(process);
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        while has_running_thread(pid) {
+            ensure!(Instant::now() < deadline, "pid {pid} has not stopped after {RECOVERY_TIMEOUT:?}");
+            thread::sleep(STOP_POLL_INTERVAL);
+        }
+        Ok(paused_process)
     }
+}
+
+/// Returns whether a thread of `pid` is neither stopped nor dead.
+fn has_running_thread(pid: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut stats = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
+    // The state follows the thread's name, which may contain any character.
+    stats.any(|stat| stat.rsplit_once(") ").is_some_and(|(_, fields)| !fields.starts_with(['T', 't', 'Z', 'X'])))
 }
 
 impl Drop for PausedProcess {
@@ -233,4 +250,22 @@ pub fn describe_members(statuses: &[EnclaveStatus]) -> String {
         )
     };
     statuses.iter().map(describe_member).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_has_stopped_when_its_pause_returns() {
+        let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+        let is_stopped = || {
+            let _paused_process = PausedProcess::pause(child.id()).unwrap();
+            fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap().contains("(stopped)")
+        };
+        let late_count = (0..100).filter(|_| !is_stopped()).count();
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert_eq!(late_count, 0);
+    }
 }
