@@ -234,6 +234,7 @@ impl HostSet {
 
     /// Returns once every host has reported that it erased its slots, and that it runs no enclave.
     fn erase_hosts(&self, array_ids: Vec<ArrayId>, max_epoch: Option<Epoch>) -> Result<()> {
+        let has_first_volume = self.volume_id.is_none_or(|id| array_ids.contains(&id));
         self.run_on_every_host(move |client| {
             let create_request = |max_epoch| {
                 Request::Change(ChangeRequest::EraseArrays { array_ids: array_ids.clone(), max_epoch })
@@ -241,8 +242,11 @@ impl HostSet {
             if max_epoch.is_some() {
                 client.send_request::<()>(create_request(max_epoch))?;
             }
-            // Only `EraseVolume` ends a local host of release 0.3.0. It names the first volume alone.
             let request = create_request(None);
+            if !has_first_volume {
+                return client.send_request(request);
+            }
+            // Only `EraseVolume` ends a local host of release 0.3.0. It names the first volume alone.
             let result = client.send_request::<()>(Request::EraseVolume);
             result.or_else(|error| client.send_request(request).map_err(|_| error))
         })?;

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use ramvault_host::Cluster;
 use tempfile::TempDir;
@@ -12,7 +13,10 @@ use super::{
 };
 use crate::support::deployment::TestHost;
 use crate::support::updates::UpdateLoad;
-use crate::support::{TestCluster, assert_refusal, assert_success, create_command, run_together, wait_until};
+use crate::support::{
+    Signal, TestCluster, assert_refusal, assert_success, create_command, run_together, send_signal,
+    wait_until,
+};
 
 /// The copy has files in place of links, and so a lock of its own, as on another operator's machine.
 fn copy_directory(path: &Path) -> TempDir {
@@ -67,6 +71,35 @@ fn down_erases_one_volume_also_on_a_host_that_returns_with_its_old_layout() {
         assert_success(create_command("down", directory).args(["--yes", "--force"]).output().unwrap());
     }
     assert!(hosts.iter().all(|host| count_members(host, &array_ids) == 0));
+    load.verify_with(|| first.attach());
+}
+
+#[test]
+fn a_host_without_a_layout_does_not_prove_that_silent_hosts_are_erased() {
+    let (first, mut hosts) = start_deployment(&[]);
+    let second = add_volume(&first, &SIZE);
+    let (stale, load) = (copy_directory(second.directory()), UpdateLoad::start(first.attach()));
+    assert_success(second.run(&["down", "--yes"]));
+    // It saves the layout with both volumes.
+    assert_success(first.run(&["assign-standbys"]));
+
+    hosts[1..].iter().for_each(|host| send_signal(host.pid(), Signal::STOP));
+    hosts[0].kill();
+    hosts[0].remove_state();
+    hosts[0].start();
+    let start_down = |directory| create_command("down", directory).arg("--yes").spawn().unwrap();
+    let mut children = [stale.path(), first.directory()].map(start_down);
+    // A command that has not ended by then is past its status, and waits for the paused hosts.
+    let deadline = Instant::now() + Duration::from_secs(8);
+    wait_until("each `down` ends or blocks", || {
+        children.iter_mut().all(|child| child.try_wait().unwrap().is_some()) || Instant::now() >= deadline
+    });
+    hosts[1..].iter().for_each(|host| send_signal(host.pid(), Signal::CONT));
+    let [_, has_erased_first] = children.map(|mut child| child.wait().unwrap().success());
+
+    assert!(!has_erased_first, "`down` erased a volume with a signer");
+    assert!(hosts[1..].iter().all(|host| host.count_enclaves() > 0), "`down` erased the other volume");
+    wait_for_healthy_volume(&first);
     load.verify_with(|| first.attach());
 }
 

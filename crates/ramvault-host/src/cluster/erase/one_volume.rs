@@ -80,6 +80,13 @@ impl Cluster {
         };
         let is_dispensable = |volume: &VolumeEntry| volume.is_erased || volume.id == id;
         if !has_volume_on_hosts(&status) || self.is_local_cluster_gone()? {
+            // This erasure checks for no signer, and a silent host may still serve one.
+            ensure!(
+                self.deployment().local || errors.is_empty(),
+                "only hosts without a layout answer, so nothing was erased. If a host is gone for good, remove it \
+                 from hosts.toml: {}",
+                errors[0]
+            );
             // The deployment was erased from another directory. A host that still has another volume refuses.
             return self.erase_deployment(is_dispensable, None);
         }
