@@ -1,5 +1,6 @@
 //! Gives `ramvault serve` the job of `ramvault bench`: the same arrivals, contents, timing and report.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -24,6 +25,9 @@ struct Arguments {
     rate: u64,
     #[arg(long, default_value_t = 10)]
     seconds: u32,
+    /// The most updates that are open at a time
+    #[arg(long, default_value_t = LoadOptions::DEFAULT_DEPTH)]
+    depth: NonZero<usize>,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -40,7 +44,8 @@ fn main() -> anyhow::Result<()> {
         seed: rand::random(),
     };
     let initial_cpu_time = get_process_cpu_time();
-    let report = run_load(&target, &workload, &LoadOptions::default(), &AtomicBool::new(false));
+    let options = LoadOptions { depth: arguments.depth, ..LoadOptions::default() };
+    let report = run_load(&target, &workload, &options, &AtomicBool::new(false));
     let mut json = serde_json::to_value(&report)?;
     json["client_cpu_cores"] =
         ((get_process_cpu_time() - initial_cpu_time).as_secs_f64() / report.duration_s).into();
