@@ -1,4 +1,4 @@
-//! Accepts a limited number of connections.
+//! Accepts a limited number of connections, and distributes them over the workers.
 
 use std::io;
 use std::pin::Pin;
@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures_util::{Stream, stream};
+use futures_util::{Stream, StreamExt, stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tonic::transport::server::Connected;
 
 const MAX_CONNECTIONS: usize = 256;
@@ -20,22 +20,48 @@ pub(crate) struct Connection {
     _permit: OwnedSemaphorePermit,
 }
 
-/// Never ends: a shortage of descriptors is temporary, and must not end the open connections.
-pub(crate) fn accept_connections(listener: UnixListener) -> impl Stream<Item = io::Result<Connection>> {
-    stream::unfold((listener, Arc::new(Semaphore::new(MAX_CONNECTIONS))), |(listener, permits)| async {
-        loop {
-            match (listener.accept().await, Arc::clone(&permits).try_acquire_owned()) {
-                (Ok((socket, _)), Ok(_permit)) => {
-                    return Some((Ok(Connection { socket, _permit }), (listener, permits)));
-                }
-                (Ok(_), Err(_)) => tracing::warn!("refused a connection: the limit is {MAX_CONNECTIONS}"),
-                (Err(error), _) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                }
+type AcceptedSocket = (std::os::unix::net::UnixStream, OwnedSemaphorePermit);
+
+/// The acceptor's end of a worker's queue of connections.
+pub(crate) struct WorkerQueue {
+    /// `permits` bounds its length.
+    sender: mpsc::UnboundedSender<AcceptedSocket>,
+    /// The worker's share of `MAX_CONNECTIONS`.
+    permits: Arc<Semaphore>,
+}
+
+/// Returns the queue of one of `worker_count` workers, and its connections, which end when the queue is dropped.
+pub(crate) fn create_worker_queue(
+    worker_index: usize,
+    worker_count: usize,
+) -> (WorkerQueue, impl Stream<Item = io::Result<Connection>>) {
+    let (sender, mut receiver) = mpsc::unbounded_channel::<AcceptedSocket>();
+    let permits = Arc::new(Semaphore::new((MAX_CONNECTIONS + worker_index) / worker_count));
+    // `from_std` registers the socket with the runtime that polls this stream.
+    let connections = stream::poll_fn(move |context| receiver.poll_recv(context))
+        .map(|(socket, _permit)| Ok(Connection { socket: UnixStream::from_std(socket)?, _permit }));
+    (WorkerQueue { sender, permits }, connections)
+}
+
+/// Gives each connection to the worker with the fewest. Never returns: a shortage of descriptors is temporary, and
+/// must not end the open connections.
+pub(crate) async fn accept_connections(listener: UnixListener, queues: Vec<WorkerQueue>) {
+    loop {
+        let socket = match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+            Ok(socket) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
             }
+        };
+        let queue = queues.iter().max_by_key(|queue| queue.permits.available_permits());
+        match queue.map(|queue| (queue, Arc::clone(&queue.permits).try_acquire_owned())) {
+            // The send fails only while the worker's runtime shuts down.
+            Some((queue, Ok(permit))) => drop(queue.sender.send((socket, permit))),
+            _ => tracing::warn!("refused a connection: the limit is {MAX_CONNECTIONS}"),
         }
-    })
+    }
 }
 
 impl Connected for Connection {

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use ramvault::{Error, Volume};
 use tokio::net::UnixListener;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tonic::service::Routes;
 use tonic::transport::Server;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 use crate::calls::Calls;
-use crate::connection::accept_connections;
+use crate::connection::{accept_connections, create_worker_queue};
 use crate::proto::DESCRIPTORS;
 use crate::proto::volume_server::{SERVICE_NAME, VolumeServer};
 use crate::service::Service;
@@ -23,9 +26,12 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves on `listener` until `stop` and the open calls have ended.
 ///
+/// All tasks of a connection run on one of `workers`. Runtimes of one thread each are fastest (`journal/serve.md`).
+///
 /// Until `attach` has returned, it refuses calls as a standby. A fenced server keeps answering with that error.
 pub async fn serve<E: From<tonic::transport::Error>>(
     listener: UnixListener,
+    workers: Vec<Handle>,
     attach: impl Future<Output = Result<Volume, E>>,
     stop: impl Future<Output = ()>,
 ) -> Result<(), E> {
@@ -38,13 +44,28 @@ pub async fn serve<E: From<tonic::transport::Error>>(
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let service = VolumeServer::new(Service::new(Calls::new(Arc::clone(&volume))));
-    let server = Server::builder()
-        .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
-        .add_service(service.max_decoding_message_size(MAX_REQUEST_BYTES))
+    let routes = Routes::new(service.max_decoding_message_size(MAX_REQUEST_BYTES))
         .add_service(health_service)
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
-        .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in"))
-        .serve_with_incoming_shutdown(accept_connections(listener), stop);
+        .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in"));
+    let (mut servers, mut queues) = (JoinSet::new(), Vec::new());
+    for (index, worker) in workers.iter().enumerate() {
+        let (queue, connections) = create_worker_queue(index, workers.len());
+        // With any shutdown signal, the end of `connections` starts a graceful shutdown.
+        let server = Server::builder()
+            .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+            .add_routes(routes.clone())
+            .serve_with_incoming_shutdown(connections, std::future::pending());
+        servers.spawn_on(server, worker);
+        queues.push(queue);
+    }
+    let server = async {
+        tokio::select! {
+            () = stop => {}
+            () = accept_connections(listener, queues) => {}
+        }
+        servers.join_all().await.into_iter().collect::<Result<(), _>>()
+    };
     let watch_volume = async {
         let attached = attach.await?;
         report_health(volume.get_or_init(|| attached), &reporter).await;

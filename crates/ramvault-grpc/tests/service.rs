@@ -36,7 +36,8 @@ impl TestServer {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("socket");
         let attach = async { Ok::<_, tonic::transport::Error>(attach.await) };
-        tokio::spawn(ramvault_grpc::serve(UnixListener::bind(&path).unwrap(), attach, pending()));
+        let workers = vec![tokio::runtime::Handle::current(); 2];
+        tokio::spawn(ramvault_grpc::serve(UnixListener::bind(&path).unwrap(), workers, attach, pending()));
         let channel =
             Endpoint::try_from(format!("unix:{}", path.display())).unwrap().connect().await.unwrap();
         Self { channel, _directory: directory }

@@ -12,12 +12,13 @@ use ramvault::{Addresses, Credential, Options, Volume};
 use ramvault_backup::{BackupArguments, BackupLoop, BackupOptions};
 use ramvault_host::{Cluster, MetricsServer};
 use tokio::net::UnixListener;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::arguments::AttachArguments;
 use crate::private_socket::bind_private_socket;
 use crate::stop_signal::watch_stop_signals;
 
-/// More workers only add wakeups: the volume's own threads do the encryption and coding.
+/// Each serves its own connections. The volume's threads do the encryption and coding.
 const MAX_WORKER_THREADS: usize = 4;
 /// A stream stays open for as long as its client likes.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -76,14 +77,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         start_metrics_server(address, Arc::clone(&signer))?;
     }
     let worker_count = std::thread::available_parallelism()?.get().min(MAX_WORKER_THREADS);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(worker_count)
-        .thread_name("grpc")
-        .enable_all()
-        .build()?;
-    let result = runtime.block_on(serve_volume(&arguments, &files, backup_options, &signer));
+    let create_worker =
+        |_| Builder::new_multi_thread().worker_threads(1).thread_name("grpc").enable_all().build();
+    let workers = (0..worker_count).map(create_worker).collect::<Result<Vec<_>, _>>()?;
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(serve_volume(&arguments, &files, backup_options, &signer, &workers));
     // No write may start after the last backup.
-    drop(runtime);
+    drop((runtime, workers));
     let Some(Signer { volume, backups }) = signer.lock().take() else { return result };
     let backup_result = backups.map_or(Ok(()), BackupLoop::stop).context("the last backup failed");
     result.and(ramvault::block_on(volume.close()).map_err(Into::into)).and(backup_result)
@@ -135,6 +135,7 @@ async fn serve_volume(
     files: &VolumeFiles,
     backup_options: Option<BackupOptions>,
     signer: &SharedSigner,
+    workers: &[Runtime],
 ) -> anyhow::Result<()> {
     let stop = watch_stop_signals()?.shared();
     let (listener, socket_file) = bind_private_socket(&arguments.socket)?;
@@ -164,8 +165,9 @@ async fn serve_volume(
     };
     // No other server replaces the file while this one listens.
     let close_socket = stop.clone().map(|()| drop(socket_file));
+    let workers = workers.iter().map(|worker| worker.handle().clone()).collect();
     tokio::select! {
-        result = ramvault_grpc::serve(UnixListener::from_std(listener)?, attach, close_socket) => result,
+        result = ramvault_grpc::serve(UnixListener::from_std(listener)?, workers, attach, close_socket) => result,
         () = stop.clone().then(|()| tokio::time::sleep(DRAIN_TIMEOUT)) => Ok(()),
     }
 }
