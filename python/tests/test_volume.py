@@ -1,5 +1,6 @@
 """The package against a real server."""
 
+import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -86,6 +87,8 @@ def test_a_fenced_server_releases_nothing(cluster: Cluster, volume: Volume) -> N
 def test_a_write_that_times_out_is_unknown_until_a_read_settles_it(cluster: Cluster, volume: Volume) -> None:
     def pause_server(sector: Sector) -> bytes:
         cluster.servers[0].send_signal(signal.SIGSTOP)
+        # The other threads run until the one that takes the signal gets a CPU.
+        os.waitpid(cluster.servers[0].pid, os.WUNTRACED)
         return increment(sector)
 
     with pytest.raises(ramvault.OutcomeUnknownError):
