@@ -16,8 +16,6 @@ use crate::stop_signal::watch_stop_signals;
 
 /// More workers only add wakeups: the volume's own threads do the encryption and coding.
 const MAX_WORKER_THREADS: usize = 4;
-/// Further polling threads take CPU time from write-back and from the clients (journal/nbd.md).
-const MAX_SENDER_THREADS: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -57,9 +55,6 @@ fn create_options(layout: &Layout) -> Options {
     let member_cpus: HashSet<_> = affinities.flat_map(|affinity| affinity.cpus.clone()).collect();
     let mut options = layout.signer_cpus.create_options();
     options.tuning.io_thread_cpus.retain(|cpu| !member_cpus.contains(cpu));
-    options.sender_thread_count = options.sender_thread_count.min(MAX_SENDER_THREADS);
-    // Without spares a commit waits for all 13 members, and a long request for the slowest of all homes.
-    options.tuning.late_member_margin = Some(5);
     // The client has a page cache of its own.
     options.keep_volume_if_it_fits = false;
     options
