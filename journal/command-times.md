@@ -57,3 +57,27 @@ The likely cause was that a home's members [shared one CPU](polling-and-affinity
 | The demo took 14.2 s on 2 cores, 8 s of them in the attach timeout of its last step. | That step waits 3 s. The demo takes 10.8 s, and its processes peak at 0.45 GB. |
 | The host process had 1.38 GB resident with 845 enclaves. It has two threads per enclave, and mimalloc put their heaps on huge pages. | The host disables huge pages for itself: 363 MB became 92 MB with 221 enclaves. Children inherit that setting, so an enclave enables them again. |
 | A `bench` after another signer reads the whole volume first. | None: that is how it refuses to overwrite other data. |
+
+## Release 0.4.0 against 0.3.0
+
+One idle 32-vCPU AMD EPYC VM, filled volumes, one run each. Small is 3 arrays and 70,000 sectors, and large is 48 arrays and 1,050,000. All times are in ms.
+
+| operation | small, 0.3.0 | small | large, 0.3.0 | large |
+|---|--:|--:|--:|--:|
+| `up` | 465 | 562 | 2,189 | 870 |
+| `bench --seconds 0`, which fills | 526 | 472 | 4,976 | 5,277 |
+| `status` | 19 | 24 | 114 | 113 |
+| `read` (two runs) | 57, 43 | 32, 38 | 283, 266 | 171, 170 |
+| `list-lost` | | 95 | | 798 |
+| `upgrade`, no signer | 3,032 | 4,433 | | |
+| `migrate` | 1,074 | 644 | 17,398 | 8,294 |
+| `down` | 170 | 189 | 597 | 702 |
+| library: `attach` | 23 | 11 | 113 | 23 |
+| `read`: first; repeated | 0.47; 0.28 | 0.21; 0.21 | 0.69; 0.30 | 0.21; 0.20 |
+| `update`: first; repeated | 0.65; 0.41 | 0.28; 0.27 | 0.99; 0.44 | 0.27; 0.27 |
+| `write`; `write_if` | 0.36; 0.34 | 0.23; 0.23 | 0.34; 0.32 | 0.23; 0.22 |
+| `write_batch` of 64 | 0.91 | 0.67 | 0.81 | 0.65 |
+| `discard`; with `wait_erased` | 1.06; 2.34 | 0.95; 2.00 | 1.28; 2.46 | 0.84; 1.91 |
+| `close` after a write | 1.7 | 2.4 | 9.4 | 5.8 |
+
+A first read now costs what a repeated one does, because the signer loads a volume that fits. The small `upgrade` is 46% slower; its cause was not traced. `write`, `demo` and the large `upgrade` were not timed.

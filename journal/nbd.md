@@ -144,3 +144,26 @@ These are the ranges of three runs in which the hypervisor withheld 0.4 to 1.6 c
 | random 4 KiB reads | 4 x 256 | 111,000 to 168,000/s | 15 to 23 ms |
 | random 512-byte writes | 4 x 256 | 63,000 to 83,000/s | 25 to 32 ms |
 | 32 MiB trims | 1 x 2 | 1,131 to 1,673 MB/s | 71 to 94 ms |
+
+## Third round: shared enclaves and the new commit path
+
+One idle 32-vCPU AMD EPYC VM, 48 arrays, 1,050,000 sectors, one fio run of 1 s per figure. The new figures are in [the manual](../docs/nbd.md#performance). Release 0.3.0 on the same VM, in that table's order:
+568, 677, 530 and 213 MB/s written; 1,339 and 986 MB/s read; 106,000, 22,000 and 1,800 writes/s; 96,000 and 2,100 reads/s; 48,000 short writes/s; 790 MB/s trimmed. `nbdcopy` took 3.5 and 1.3 s, and `qemu-img` 4.0 s.
+So reads have gained, and deep writes hardly.
+
+Each variant is a new server on one filled volume:
+
+| variant | 1 MiB, 4 x 8, MB/s | 1 MiB, 1 x 16, MB/s | 4 KiB, 4 x 256, thousands/s | 4 KiB, 1 x 32, thousands/s |
+|---|---|---|---|---|
+| 3 senders, always spares | 840, 785 | 618, 617 | 123, 108 | 33, 30 |
+| default senders | 787, 679 | 690, 594 | 133, 119 | 31, 30 |
+| default spares | 843 | 666 | 124 | 31 |
+| **both defaults (kept)** | 819, 797 | 671, 598 | 130, 129 | 31, 28 |
+| 16 home threads instead of 8 | 771 | 636 | 112 | 31 |
+| `always-direct` | 1,037 | 894 | 115 | 17 |
+| `always-direct`, default spares | 1,300 | 1,087 | 138 | 17 |
+
+The two special options gain nothing, and are deleted. Their effect with slow members was not measured.
+
+**The bottleneck of sequential writes is the routing.** A write goes to its home only while 2,048 sectors are open and its sector has no line. The others are encoded and stored twice.
+Direct writes gain 60 to 70% and meet the 1 GB/s target, but halve the rate of a shallow queue, so they cannot be the server's option. The next step is a routing hint per call, which the server sets for long requests. It is not built.

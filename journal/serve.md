@@ -27,3 +27,22 @@ It is built on `update_many`, whose function runs on the volume thread. With `up
 ## Plaintext in other libraries' buffers
 
 `hyper`, `h2` and `prost` do not wipe. A second binary with the wiping allocator would be a third program to install, and that allocator for every command would make `bench` differ from a default program. So the binary's allocator has a switch, which `serve` sets. Buffers that a live connection reuses remain.
+
+## Threads and windows
+
+The VM and the volume are those of [the manual](../docs/serve.md#performance), with one run per row. The library had a p50 of 0.57 ms and a p99 of 1.2 ms.
+
+| variant | 20,000/s: p50, p99 in ms | its gRPC cores | peak of one stream | of three |
+|---|---|---|---|---|
+| One runtime of 4 threads | 1.19, 2.9 | 0.96 | 55,000 | 102,000 |
+| **4 runtimes of one thread (kept)** | 0.95, 3.1 | 0.64 | 52,000 | 95,000 |
+| and no confirmation after a tentative read | 0.96, 2.9 | 0.66 | 64,000 | 94,000 |
+| and 256 KiB frames with 8 MiB windows | 0.92, 3.1 | 0.60 | 65,000 | 112,000 |
+| One thread that always polls | 0.73, 2.6 | 1.02 | 75,000 | 70,000 |
+
+A stream is two tasks, which work stealing moved between threads. One thread per connection saves a third of the CPU and 0.2 ms of the median, as in three pairs on a shared VM. It lowers no p99.
+I expected the tentative read's confirmation to delay the write. It does not, because it holds no lock. Larger windows may add 18% to the peak, but let each of 256 connections buffer 8 MiB; larger frames alone were not tried.
+Polling costs a core per worker, and misses the target too.
+
+The tail's cause is not established. An update has four socket crossings and two more handoffs than in the library, and `serve-load` has one thread too. The background load may also have overlapped these runs.
+At the peak, the worker's profile is flat: about 20% in the allocator and 10% in `memmove`.
