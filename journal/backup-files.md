@@ -41,7 +41,7 @@ With increments every 5 s, the newest backup was at most 5.5 s old.
 Both full backups miss 15 s. Two threads wrote 0.37 GB/s each, and on 12 other cores four threads wrote 4 GB in 2.9 s, which is the same per thread. So the default is 3 threads, which takes 11 s by calculation, and is not measured.
 Why four took 19.6 s is not traced: that run also had the lower priority, and was the first to touch the machine's memory. The scan is not the limit. The next lever is the work per byte: `age` copies and wipes each chunk, and SHA-256 follows.
 
-The fourth loss misses 60 s because of `recover`, which refills five members of every array with cells that have no body. On one host, whose repair budget all five share, a million sectors took 22 to 27 s.
+The fourth loss misses 60 s because of `recover`, which refills five members of every array with cells that have no body. These runs predate a [fix of its loss proofs](bugs/loss-proofs-took-quadratic-time.md). On one host, whose repair budget all five share, a million sectors took 22 to 27 s.
 A restore that takes a lost home's sectors in a migration waits 30 s for that home to retire, as any such migration does.
 
 ## Wrong guesses
