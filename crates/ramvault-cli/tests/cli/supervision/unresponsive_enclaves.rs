@@ -146,7 +146,13 @@ fn a_standby_takes_the_slot_of_a_paused_candidate_without_a_successor() {
     limit_memory(&hosts[6]);
     let pid = pause_candidate(&cluster, &mut hosts[6]);
     assert!(cluster.wait_until_healthy().arrays[0].members.iter().all(|member| member.host != "h6"));
-    assert!(is_running(pid));
+    // Its host may end it from the moment that the standby votes, and for no other cause.
+    let read_log = || std::fs::read_to_string(hosts[6].directory().get_log_path("h6")).unwrap();
+    if !is_running(pid) {
+        let entry =
+            format!("\"pid\":{pid},\"cause\":\"it does not answer, and another member is the slot's voter");
+        wait_until("the log names the standby's vote as the cause", || read_log().contains(&entry));
+    }
 }
 
 #[test]
