@@ -155,6 +155,10 @@ impl Gather {
         self.get_answered_slots().union(self.declined)
     }
 
+    pub fn has_majority(&self) -> bool {
+        self.replies.len() >= self.geometry.majority_quorum()
+    }
+
     pub fn has_quorum(&self) -> bool {
         self.replies.len() >= self.geometry.read_quorum()
             || (self.replies.len() >= self.geometry.majority_quorum()
@@ -171,9 +175,19 @@ impl Gather {
         is_usable
     }
 
-    pub fn add_decline(&mut self, slot: Slot, shards: ShardBatch) {
+    /// Erases those of the retained `shards` that are older than an answer.
+    pub fn add_decline(&mut self, slot: Slot, mut shards: ShardBatch) {
         self.declined.insert(slot);
         if self.is_usable(slot, &shards) {
+            for index in 0..shards.len() {
+                let versions = self.replies.iter().filter_map(|(_, answer)| answer.get_version(index));
+                shards.supersede(
+                    self.geometry,
+                    index,
+                    versions.max().unwrap_or_default(),
+                    self.request.position,
+                );
+            }
             self.retained_shards.retain(|&(other, _)| other != slot);
             self.retained_shards.push((slot, shards));
         }

@@ -46,6 +46,8 @@ pub(super) struct GatherTask {
     attempt_count: u32,
     /// The sources that were sent a loss probe after their last request.
     probed_slots: SlotSet,
+    /// The slots whose retained shards arrived before a majority of answers. They are asked again after it.
+    pub deferred_slots: SlotSet,
     /// Set once the answers may suffice.
     pub decode: Option<Decode>,
 }
@@ -190,6 +192,7 @@ impl Member {
             start_time: self.now,
             attempt_count: 0,
             probed_slots: SlotSet::default(),
+            deferred_slots: SlotSet::default(),
             decode: None,
         };
         self.ask_sources(&mut task, sources);
@@ -224,8 +227,13 @@ impl Member {
     pub(super) fn handle_fetch_declined(&mut self, from: Slot, request_id: u64, mut shards: ShardBatch) {
         if let Some(task_index) = self.find_gather(request_id) {
             let mut task = self.gathers.swap_remove(task_index);
-            task.erase_superseded_shards(&mut shards);
-            task.gather.add_decline(from, shards);
+            // A retained shard may be stale, and only the voters' answers show that.
+            if !task.gather.has_majority() && (!shards.is_empty() || task.deferred_slots.contains(from)) {
+                task.deferred_slots.insert(from);
+            } else {
+                task.erase_superseded_shards(&mut shards);
+                task.gather.add_decline(from, shards);
+            }
             self.vote_without_repair(&task);
             self.advance_gather(task);
         }
@@ -238,7 +246,11 @@ impl Member {
         let Some(task_index) = self.find_gather(request_id) else { return };
         self.gathers[task_index].erase_superseded_shards(&mut shards);
         if self.gathers[task_index].gather.add_reply(from, shards) {
-            let task = self.gathers.swap_remove(task_index);
+            let mut task = self.gathers.swap_remove(task_index);
+            if task.gather.has_majority() && !task.deferred_slots.is_empty() {
+                let sources = std::mem::take(&mut task.deferred_slots);
+                self.ask_sources(&mut task, sources.into());
+            }
             let latency = self.now.saturating_sub(task.start_time).min(MAX_FETCH_LATENCY);
             self.fetch_latency = (self.fetch_latency * 7 + latency) / 8;
             self.advance_gather(task);

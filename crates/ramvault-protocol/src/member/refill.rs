@@ -333,7 +333,7 @@ impl Member {
     /// them. Waiting would turn the damage of a few sectors into the loss of the array.
     pub(super) fn vote_without_repair(&mut self, task: &GatherTask) {
         // A slot that declines has been refilling since before the gather began, so all were down at one time.
-        let down_slots = task.restarted_slots.union(task.gather.declined);
+        let down_slots = task.restarted_slots.union(task.gather.declined).union(task.deferred_slots);
         let source_count = self.record.get_occupied_slots().difference(down_slots).len();
         if task.purpose == Purpose::Repair
             && source_count < self.geometry.read_quorum()

@@ -1,6 +1,7 @@
 //! A majority seal lists a dead member's candidate as a joiner, which keeps its table.
 
 use ramvault_harness::simulator::Corruption;
+use ramvault_protocol::{RefillMode, ShardLocation};
 
 use super::*;
 
@@ -106,6 +107,34 @@ fn erasure_waits_for_the_refill_of_a_retained_table() {
     script.wait_until("the other joiners vote", |cluster| count_voters(cluster) == 12);
     script.run_for(SETTLING_TIME);
     assert!(script.get_status(script.founders[12]).stable < version);
+    check_recovery(script, Written(V2));
+}
+
+/// The schedule of seeds 70072630 and 70113841 on 78f17b12. A joiner has no version of its own to compare with.
+#[test]
+fn a_gather_buffers_no_stale_retained_shard() {
+    let mut script = Script::start_with(|config| config.member.refill_mode = RefillMode::Joiner);
+    let successor = start_lagging_successor(&mut script);
+    let version = script.get_commit(0);
+    lose_members(&mut script, successor, 4);
+    script.hold_messages(match_kind(MessageKind::FetchReply));
+    recover_home(&mut script);
+    let joiner = script.get_members(0)[1];
+    let list_buffered_versions = |cluster: &Cluster| -> Vec<_> {
+        let shards = list_shards(cluster, joiner).into_iter();
+        let buffered =
+            shards.filter(|held| held.location == ShardLocation::Buffer && held.sector.0 == SECTOR);
+        buffered.map(|held| held.version).collect()
+    };
+    script.run_for(Duration::from_millis(200));
+    assert_eq!(list_buffered_versions(&script), []);
+
+    // One voter's answer stays held, so the gather stays open.
+    let slow_voter = script.founders[12];
+    script.deliver_held(|envelope| envelope.to == joiner && envelope.from != slow_voter);
+    script.run_for(Duration::from_millis(5));
+    let versions = list_buffered_versions(&script);
+    assert!(!versions.is_empty() && versions.iter().all(|&held| held == version), "{versions:?}");
     check_recovery(script, Written(V2));
 }
 
