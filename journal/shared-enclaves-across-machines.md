@@ -54,3 +54,5 @@ A model path has a round trip of 2 ms, exponential jitter, and a link of 55 sect
 Adding the interquartile range to the limit gave 52 sectors per ms, for two to three times the queue. Taking the median as the new minimum would have doubled the delay on a slow link, which has no jitter.
 
 The cold reads' packets are not paced. Each home thread has its own sessions and sees a few hundred reads per second, so merging them would add milliseconds to each. They end with the load.
+
+**The next question.** The model has no real jitter, and a faster load may delay the commits. Does the load now finish on the same 13 machines, and what does it cost the p99?
