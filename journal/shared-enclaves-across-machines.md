@@ -56,3 +56,16 @@ Adding the interquartile range to the limit gave 52 sectors per ms, for two to t
 The cold reads' packets are not paced. Each home thread has its own sessions and sees a few hundred reads per second, so merging them would add milliseconds to each. They end with the load.
 
 **The next question.** The model has no real jitter, and a faster load may delay the commits. Does the load now finish on the same 13 machines, and what does it cost the p99?
+
+`33c294e1`, on 14 new VMs of the same sizes. No call failed, and no answer was wrong.
+
+| run | seconds | the load took, s | p50, ms | p99, ms | each second's p99 after the load, ms |
+|---|--:|--:|--:|--:|---|
+| bare messages | 8 | | 10.8 | 120 | |
+| default, just after the fill | 81 | 60 to 70 | 20.2 | 200 | 9 to 19 |
+| bare messages | 8 | | 4.7 | 128 | |
+| a read cache | 20 | | 11.0 | 137 | |
+| default | 61 | 40 to 50 | 11.2 | 46 | 6 to 21 |
+| bare messages | 8 | | 4.5 | 137 | |
+
+The load now moves 200 to 300 MB/s. This network's own p99 was three times the first one's, so the load's cost cannot be separated from it. The seconds during the second load had 2 to 5 times the p99 of those after it, and those have no cold reads either.
