@@ -81,3 +81,7 @@ On 32 idle vCPUs with 3 million loaded sectors, `update_many` and a deadline of 
 | 3,000,000/s | 86, 84 of 215,000 and 207,000/s | 29, 33 | 0.03, 0.02 | under 0.001 |
 
 So the goodput misses 90% in three of four runs. At the higher rate, 0.1% of the calls also failed without effect under another error.
+
+## A later check
+
+On `33c294e1` and an otherwise idle machine, one run of the overload script had 77,365 updates/s with deadlines and 102,089 without, which is 76%, and fails it. It had passed with a budget of half the deadline. The budget of a third is the likely cause; values between the two were not tried.
