@@ -239,7 +239,7 @@ fn a_restore_beside_a_live_volume_needs_force_and_can_be_repeated_after_a_kill()
 }
 
 #[test]
-fn bench_runs_backups_or_a_scan_beside_the_load() {
+fn the_benchmark_exports_backups_or_scans_beside_the_load() {
     let (cluster, store) = (TestCluster::start(1, 1_000), BackupStore::create());
     for arguments in [&store.list_loop_arguments()[..], &["--scan".into()]] {
         let output =
