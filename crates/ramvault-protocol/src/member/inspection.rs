@@ -3,8 +3,8 @@
 use ramvault_codec::EncryptedHeader;
 
 use super::Member;
-use super::cell::{self, CellAddress, CellValue};
-use super::cell_block::CellBlock;
+use super::storage::cell::{self, CellAddress, CellValue};
+use super::storage::cell_block::CellBlock;
 use crate::message::Progress;
 use crate::{Content, SectorIndex, ShardBatch, Slot, Version};
 

@@ -1,56 +1,17 @@
 //! One storage enclave's part of the array protocol. This file routes inputs; each phase has its own.
 
-mod acceptor;
-mod background;
-mod candidates;
-mod catch_up;
-mod cell;
-mod cell_block;
 mod config;
-mod dead_members;
-mod domains;
 mod evidence;
-mod fetch;
-mod forced_level;
-mod header_table;
-mod hints;
 #[cfg(feature = "inspection")]
 mod inspection;
-mod install;
-mod label_scan;
-mod label_table;
-mod labels;
-mod leave;
-mod lifecycle_request;
-mod majority_seal;
+mod membership;
 mod memory_plan;
-mod owner_request;
-mod partial_catch_up;
-mod peers;
-mod prefill;
-mod proposal_reasons;
-mod proposer;
 mod ranges;
-mod refill;
-mod refill_check;
-mod refill_decoder;
-mod refill_window;
-mod repair;
-mod replacement;
+mod recovery;
 mod replication;
-mod reply_hold;
-mod retained_table;
-mod scrub;
-mod sequence;
-
-mod spares;
-mod stalls;
+mod seal;
 mod status;
 mod storage;
-mod suspect_shards;
-mod swap;
-mod table;
-mod tag_check;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -60,17 +21,17 @@ use ramvault_codec::{ErasureCode, Geometry, KeyPurpose, derive_key};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use self::cell::CellLayout;
 pub use self::config::{MemberConfig, RefillMode};
 pub(crate) use self::evidence::Shortage;
 #[cfg(feature = "inspection")]
 pub use self::inspection::{HeldShard, ShardLocation};
-use self::labels::ReplyKind;
-pub use self::leave::LeaveRefusal;
 pub use self::memory_plan::MemoryPlan;
-pub use self::prefill::{PrefillKind, PrefillStage, PrefillStatus};
+pub use self::recovery::prefill::{PrefillKind, PrefillStage, PrefillStatus};
+use self::replication::labels::ReplyKind;
+pub use self::seal::leave::LeaveRefusal;
 pub use self::status::{Counters, MemberStatus, Role};
-pub use self::table::TableMemory;
+pub use self::storage::cell::CellLayout;
+pub use self::storage::table::TableMemory;
 use crate::backoff::find_earliest;
 use crate::message::{Body, Fetch};
 use crate::{Destination, Genesis, GenesisError, Identity, Message, Peer, Record, Slot, Timestamp, Transmit};
@@ -121,11 +82,11 @@ pub struct Member {
 
     role: Role,
     record: Arc<Record>,
-    sequence: sequence::Sequence,
+    sequence: replication::sequence::Sequence,
     storage: storage::Storage,
 
-    peers: peers::Peers,
-    writer: replication::WriterLink,
+    peers: membership::peers::Peers,
+    writer: replication::writes::WriterLink,
     is_owner_connected: bool,
     detached_owner: Option<crate::NodeKey>,
     is_migration_source: bool,
@@ -135,49 +96,49 @@ pub struct Member {
     linked_voters: crate::SlotSet,
     /// When the owner last reported that a read quorum answers it.
     owner_quorum_time: Option<Timestamp>,
-    acceptor: acceptor::Acceptor,
-    proposer: proposer::Proposer,
-    reasons: proposal_reasons::Reasons,
-    announcer: install::Announcer,
-    replacement: Option<replacement::Replacement>,
+    acceptor: seal::acceptor::Acceptor,
+    proposer: seal::proposer::Proposer,
+    reasons: seal::proposal_reasons::Reasons,
+    announcer: membership::install::Announcer,
+    replacement: Option<membership::replacement::Replacement>,
     /// The occupancy that its last `Join` named.
     joined_segment: Option<crate::Segment>,
     /// See `set_incumbent`.
     incumbent: Option<(crate::Segment, u8)>,
-    dead_members: Option<dead_members::DeadMembers>,
+    dead_members: Option<membership::dead_members::DeadMembers>,
     /// See `set_exited_members`.
     exited_keys: Vec<crate::NodeKey>,
-    catch_up: catch_up::CatchUp,
+    catch_up: recovery::catch_up::CatchUp,
     /// The owner's reads that wait for catch-up, oldest first, each with its reply's kind.
     deferred_reads: VecDeque<(Fetch, ReplyKind)>,
     /// The requests of other enclaves for cells, oldest first.
     queued_requests: VecDeque<(Identity, Body)>,
-    gathers: Vec<fetch::GatherTask>,
+    gathers: Vec<recovery::fetch::GatherTask>,
     /// The moving average of the time from the start of a gather to a reply.
     fetch_latency: std::time::Duration,
-    refill: Option<refill::Refill>,
-    refill_check: Option<refill_check::RefillCheck>,
+    refill: Option<recovery::refill::Refill>,
+    refill_check: Option<recovery::refill_check::RefillCheck>,
     /// See `set_disconnected_slots`.
     disconnected_slots: crate::SlotSet,
     /// Set while the role is `Prefilling`.
-    prefill: Option<prefill::Prefill>,
+    prefill: Option<recovery::prefill::Prefill>,
     /// A joiner that was a candidate may hold shards that writes above this version have replaced.
     retained_version: Option<crate::Version>,
-    candidates: candidates::Candidates,
-    host_refill_limit: Option<refill::HostLimit>,
+    candidates: membership::candidates::Candidates,
+    host_refill_limit: Option<recovery::refill::HostLimit>,
     /// The last ranges that this member has decoded in this segment.
-    sent_ranges: VecDeque<refill_decoder::SentRange>,
-    repair: repair::Repair,
-    suspect_shards: suspect_shards::SuspectShards,
-    scrub: scrub::Scrub,
+    sent_ranges: VecDeque<recovery::refill_decoder::SentRange>,
+    repair: recovery::repair::Repair,
+    suspect_shards: recovery::suspect_shards::SuspectShards,
+    scrub: recovery::scrub::Scrub,
     /// Set only while the member asks to leave.
-    tag_check: Option<tag_check::TagCheck>,
+    tag_check: Option<seal::tag_check::TagCheck>,
 
     request_count: u64,
     /// Messages to this member's own slot, which take the same path as a peer's.
     loopback: VecDeque<Message>,
     outbox: VecDeque<Transmit>,
-    reply_hold: reply_hold::ReplyHold,
+    reply_hold: replication::reply_hold::ReplyHold,
     counters: Counters,
 }
 
@@ -219,27 +180,27 @@ impl Member {
             random: ChaCha8Rng::from_seed(derive_key(&seed, KeyPurpose::MemberJitter)),
             now,
             role,
-            sequence: sequence::Sequence::default(),
+            sequence: replication::sequence::Sequence::default(),
             storage: storage::Storage::new(geometry, genesis.sector_count, memory, seed, &limits),
-            peers: peers::Peers::new(&record),
+            peers: membership::peers::Peers::new(&record),
             record,
-            writer: replication::WriterLink::new(now),
+            writer: replication::writes::WriterLink::new(now),
             is_owner_connected: true,
             detached_owner: None,
             is_migration_source: false,
             peer_check_times: None,
             linked_voters: Default::default(),
             owner_quorum_time: None,
-            acceptor: acceptor::Acceptor::default(),
-            proposer: proposer::Proposer::default(),
-            reasons: proposal_reasons::Reasons::default(),
-            announcer: install::Announcer::default(),
+            acceptor: seal::acceptor::Acceptor::default(),
+            proposer: seal::proposer::Proposer::default(),
+            reasons: seal::proposal_reasons::Reasons::default(),
+            announcer: membership::install::Announcer::default(),
             replacement: None,
             joined_segment: None,
             incumbent: None,
             dead_members: None,
             exited_keys: Vec::new(),
-            catch_up: catch_up::CatchUp::default(),
+            catch_up: recovery::catch_up::CatchUp::default(),
             deferred_reads: VecDeque::new(),
             queued_requests: VecDeque::new(),
             gathers: Vec::new(),
@@ -249,12 +210,12 @@ impl Member {
             disconnected_slots: Default::default(),
             prefill: None,
             retained_version: None,
-            candidates: candidates::Candidates::default(),
+            candidates: membership::candidates::Candidates::default(),
             sent_ranges: VecDeque::new(),
             host_refill_limit: None,
-            repair: repair::Repair::default(),
-            suspect_shards: suspect_shards::SuspectShards::default(),
-            scrub: scrub::Scrub::default(),
+            repair: recovery::repair::Repair::default(),
+            suspect_shards: recovery::suspect_shards::SuspectShards::default(),
+            scrub: recovery::scrub::Scrub::default(),
             tag_check: None,
             request_count: 0,
             loopback: VecDeque::new(),
@@ -521,12 +482,16 @@ impl Member {
                 self.handle_partial_catch_up(from, request_id, after, until)
             }
             Body::Prepare { ballot, round_trip } => self.handle_prepare(from, ballot, round_trip),
-            Body::Level { ballot, start, is_forced } => {
-                self.handle_level(from, acceptor::LevelRequest { ballot, start, is_forced, majority: None })
-            }
+            Body::Level { ballot, start, is_forced } => self.handle_level(
+                from,
+                seal::acceptor::LevelRequest { ballot, start, is_forced, majority: None },
+            ),
             Body::MajorityLevel { ballot, start, promisers } => {
                 let majority = Some(promisers);
-                self.handle_level(from, acceptor::LevelRequest { ballot, start, is_forced: true, majority })
+                self.handle_level(
+                    from,
+                    seal::acceptor::LevelRequest { ballot, start, is_forced: true, majority },
+                )
             }
             Body::Accept { ballot, record } => self.handle_accept(from, ballot, record),
             body => self.handle_proposal_reply(from, body),
@@ -547,7 +512,7 @@ impl Member {
             Body::CatchUpReply { request_id, progress, through, shards } => {
                 self.handle_catch_up_reply(
                     request_id,
-                    catch_up::Reply {
+                    recovery::catch_up::Reply {
                         from,
                         commit: progress.commit,
                         protected: progress.protected,
@@ -561,7 +526,8 @@ impl Member {
                 self.update_unknown_sector_list(from, unknown_through);
                 let (commit, protected, unknown_through) =
                     (progress.commit, progress.protected, Some(unknown_through));
-                let reply = catch_up::Reply { from, commit, protected, through, unknown_through, shards };
+                let reply =
+                    recovery::catch_up::Reply { from, commit, protected, through, unknown_through, shards };
                 self.handle_catch_up_reply(request_id, reply);
             }
             Body::RefillReply { range, shards, .. } => self.handle_refill_reply(from, range, &shards),

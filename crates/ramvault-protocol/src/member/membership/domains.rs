@@ -1,0 +1,79 @@
+//! A member's side of the limit per failure domain: it keeps its own domain in the record, and admits new members.
+
+use crate::member::Member;
+use crate::member::seal::proposal_reasons::ProbeResult;
+use crate::{DomainId, Record, RecordFormat, Slot, SlotDomains, Timestamp};
+
+impl Member {
+    /// Sets the failure domain of this enclave's host, also after each new layout. A voter then asks for a record that
+    /// lists its name.
+    pub fn set_domain(&mut self, now: Timestamp, domain: DomainId) {
+        (self.now, self.domain) = (now, Some(domain));
+        self.request_domain_update();
+    }
+
+    /// Call it after the domain or the record has changed.
+    pub(super) fn request_domain_update(&mut self) {
+        self.reasons.has_domain_update = self.is_listed()
+            && self.may_list_domains(&self.record)
+            && self.domain.is_some()
+            && !self.record.domains.has_domain(self.slot, self.domain);
+        if self.reasons.has_domain_update {
+            self.add_request();
+        }
+    }
+
+    /// A member of protocol version 5, of this record or of `next`, would pass `next` on without its domains.
+    fn may_list_domains(&self, next: &Record) -> bool {
+        next.format >= RecordFormat::V6
+            || (self.has_only_own_release(&self.record) && self.has_only_own_release(next))
+    }
+
+    pub(in crate::member) fn has_domain_capacity(&self, slot: Slot, domain: Option<DomainId>) -> bool {
+        self.record.domains.has_capacity(self.geometry, slot, domain)
+    }
+
+    /// Returns whether the voters refuse this joiner or candidate because of its domain.
+    pub(in crate::member) fn is_domain_full(&self) -> bool {
+        !self.is_listed() && !self.has_domain_capacity(self.slot, self.domain)
+    }
+
+    /// Gives `slot` of the next `record` to `domain` and returns true, unless that is full. The earlier changes of
+    /// `record` count, so that several joiners cannot take the same capacity.
+    pub(in crate::member) fn claim_domain(
+        &self,
+        record: &mut Record,
+        slot: Slot,
+        domain: Option<DomainId>,
+    ) -> bool {
+        let has_capacity = record.domains.has_capacity(self.geometry, slot, domain);
+        if has_capacity {
+            record.domains.set_domain(slot, domain);
+        }
+        has_capacity
+    }
+
+    /// A swap is the first change of `record`, so its candidate has been checked against the current record.
+    pub(in crate::member) fn set_swapped_domain(&self, record: &mut Record) {
+        for candidate in self.candidates.iter() {
+            if let Some(slot) = record.find_slot(candidate.identity.key) {
+                record.domains.set_domain(slot, candidate.domain);
+            }
+        }
+    }
+
+    /// Copies the domains of the promises to the next `record`, whose slots and format must
+    /// be final. The limit does not apply to a promise: its member is there already, as after a merge of two domains.
+    pub(in crate::member) fn update_domains(&self, record: &mut Record, probe: &ProbeResult) {
+        for (slot, member) in self.record.iter_members() {
+            if let Some(domain) = probe.domains.get_domain(slot)
+                && record.find_slot(member.key).is_some()
+            {
+                record.domains.rename_domain(slot, domain);
+            }
+        }
+        if !self.may_list_domains(record) {
+            record.domains = SlotDomains::default();
+        }
+    }
+}

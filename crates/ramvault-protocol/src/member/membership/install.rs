@@ -1,0 +1,177 @@
+//! Moves a member into a decided record's segment, and gets a blank enclave into a record.
+
+use std::sync::Arc;
+
+use crate::backoff::{compute_backoff, is_due};
+use crate::member::replication::sequence::Sequence;
+use crate::member::replication::writes::WriterLink;
+use crate::member::{Member, Role};
+use crate::message::Body;
+use crate::{Destination, Record, Segment, Slot, SlotSet, Timestamp};
+
+/// Repeats a blank enclave's `Join`, or a listed member's record to the addresses of vacant slots.
+#[derive(Default)]
+pub(in crate::member) struct Announcer {
+    pub deadline: Option<Timestamp>,
+    attempt_count: u32,
+}
+
+impl Member {
+    /// Tells a blank enclave that a member of its slot, which joined in `join_segment` or earlier, may be alive.
+    /// Silence then removes that member only with `margin`, as its own leave would need.
+    pub fn set_incumbent(&mut self, join_segment: Segment, margin: u8) {
+        self.incumbent = Some((join_segment, margin));
+    }
+
+    /// Returns true if the slot's occupancy began after the one that `set_incumbent` named.
+    pub(in crate::member) fn has_outlived_incumbent(&self) -> bool {
+        let join_segment = self.record.slots[self.slot.index()].join_segment;
+        self.incumbent.is_some_and(|(incumbent_segment, _)| incumbent_segment < join_segment)
+    }
+
+    /// A signer of protocol version 5 drops fields of `record`, so one of its members must send it. They take turns.
+    pub(in crate::member) fn request_complete_record(&mut self, record: &Record) {
+        if record.segment > self.record.segment {
+            let slot = Slot((self.create_request_id() % self.geometry.slot_count() as u64) as u8);
+            if let Some(destination) = record.get_destination(slot).filter(|_| slot != self.slot) {
+                self.send(destination, Body::GetRecord);
+            }
+        }
+    }
+
+    pub(super) fn learn_record(&mut self, record: Arc<Record>) {
+        if !record.can_follow(&self.record) {
+            return;
+        }
+        let old_record = std::mem::replace(&mut self.record, record);
+        let (old_slot, new_slot) =
+            (old_record.slots[self.slot.index()], self.record.slots[self.slot.index()]);
+        self.peers.install(&old_record, &self.record);
+        self.candidates.install(&old_record, &self.record);
+        self.suspect_shards.install(&old_record, &self.record);
+        self.tag_check.iter_mut().for_each(|check| check.install(&old_record, &self.record));
+        match self.role {
+            Role::Prefilling if new_slot.member == Some(self.identity) && self.refill.is_some() => {
+                // No hold vouches for the table after a `Join` or a majority seal, and the member may have missed either.
+                let may_have_joined = self.joined_segment == Some(old_slot.join_segment)
+                    || new_slot.join_segment <= self.record.majority_segment;
+                let is_swap = self.record.swapped_slot == Some(self.slot) || !may_have_joined;
+                // A successor stops asking the voters, so a request that one of them missed may be minutes old.
+                self.list_other_addresses().iter().for_each(|slot| self.peers.record_answer(slot));
+                self.resolve_provisional_entries(&old_record);
+                if is_swap {
+                    (self.role, self.prefill) = (Role::Voter, None);
+                    self.enter_segment(&old_record);
+                    self.become_voter();
+                } else {
+                    self.join_with_table(new_slot.join_start);
+                    self.enter_segment(&old_record);
+                }
+            }
+            Role::Blank | Role::Prefilling if new_slot.member == Some(self.identity) => {
+                (self.role, self.prefill) = (Role::Refilling, None);
+                self.sequence = Sequence::start_at(new_slot.join_start);
+                self.start_refill(new_slot.join_start);
+                self.enter_segment(&old_record);
+            }
+            Role::Prefilling => self.install_as_candidate(&old_record),
+            Role::Blank | Role::Retired => {}
+            Role::Refilling | Role::Voter if old_slot == new_slot => {
+                self.resolve_provisional_entries(&old_record);
+                self.enter_segment(&old_record);
+            }
+            Role::Refilling | Role::Voter => self.retire(),
+        }
+        self.choose_join_method();
+        self.schedule_announcement();
+    }
+
+    pub(in crate::member) fn resolve_provisional_entries(&mut self, old_record: &Record) {
+        if self.record.segment == old_record.segment.next() {
+            self.counters.roll_forwards += self.raise_commit(self.record.start);
+        } else {
+            // The segments in between may have rolled these entries back and reused their numbers.
+            self.counters.distant_installs += 1;
+        }
+        self.counters.rollbacks += self.storage.roll_back();
+        self.sequence.truncate_to_commit();
+        let commit = self.sequence.commit();
+        self.repair.undecoded_writes.retain(|&(_, version)| version <= commit);
+    }
+
+    /// Restarts everything that counts answers, because an answer is valid in one segment only.
+    pub(in crate::member) fn enter_segment(&mut self, old_record: &Record) {
+        self.counters.installs += 1;
+        self.raise_commit(self.record.start);
+        self.writer = WriterLink::new(self.now);
+        self.acceptor = Default::default();
+        self.proposer.enter_segment(self.now, self.may_vacate_slot().then_some(self.slot));
+        self.discard_finished_tag_check();
+        self.reasons.install(self.geometry, &self.record, self.now);
+        self.request_domain_update();
+        self.catch_up.restart();
+        self.deferred_reads.clear();
+        self.sent_ranges.clear();
+        self.gathers.clear();
+        self.queued_requests.clear();
+        self.restart_refill_requests();
+        self.set_disconnected_slots(SlotSet::default());
+        self.repair.restart(self.now);
+        if !self.is_listed() {
+            return;
+        }
+
+        // The owner waits for this record, and its predecessor should stop.
+        let predecessor = old_record.owner.filter(|&owner| Some(owner) != self.record.owner);
+        for owner in [self.record.owner, predecessor].into_iter().flatten() {
+            self.send(Destination::Node(owner.key), Body::Record(self.record.clone()));
+        }
+    }
+
+    pub(in crate::member) fn retire(&mut self) {
+        (self.role, self.prefill) = (Role::Retired, None);
+        self.catch_up.restart();
+        self.gathers.clear();
+        self.queued_requests.clear();
+        self.loopback.clear();
+        self.announcer = Announcer::default();
+    }
+
+    pub(in crate::member) fn list_other_addresses(&self) -> SlotSet {
+        (0..self.geometry.slot_count() as u8).map(Slot).filter(|&slot| slot != self.slot).collect()
+    }
+
+    /// A candidate joins a vacant slot as a blank enclave does.
+    fn should_join(&self) -> bool {
+        let is_vacant = self.record.slots[self.slot.index()].member.is_none();
+        self.role == Role::Blank || (self.role == Role::Prefilling && is_vacant)
+    }
+
+    pub(in crate::member) fn schedule_announcement(&mut self) {
+        let has_vacancy = self.record.slots.iter().any(|occupancy| occupancy.member.is_none());
+        let is_needed = self.should_join() || (self.is_listed() && has_vacancy);
+        self.announcer = Announcer { deadline: is_needed.then_some(self.now), attempt_count: 0 };
+    }
+
+    pub(in crate::member) fn handle_announcement_timeout(&mut self) {
+        if !is_due(self.announcer.deadline, self.now) {
+            return;
+        }
+        self.announcer.deadline =
+            Some(self.now + compute_backoff(self.config.retry_timeout, self.announcer.attempt_count));
+        self.announcer.attempt_count = self.announcer.attempt_count.saturating_add(1);
+        let (own_slot, occupied) = (self.slot, self.record.get_occupied_slots());
+        for slot in self.list_other_addresses().iter() {
+            if self.should_join() {
+                let replaces = self.record.slots[own_slot.index()].join_segment;
+                self.joined_segment = Some(replaces);
+                let incumbent = self.incumbent.filter(|&(join_segment, _)| replaces <= join_segment);
+                let margin = incumbent.map_or(0, |(_, margin)| margin);
+                self.send(Destination::Address(slot), self.create_join(margin));
+            } else if !occupied.contains(slot) {
+                // Nothing else is sent to a vacant slot. Its old member must exit before a new one can join.
+                self.send(Destination::Address(slot), Body::Record(self.record.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! A voter that a swap replaces exits only once that record would survive the further losses.
+//!
+//! Until then it ignores the record. Should all who know it die, the old segment still has its read quorum
+//! and decides it again (journal/bugs/swap-record-dies-with-its-proposer.md).
+
+use std::sync::Arc;
+
+use crate::backoff::{compute_backoff, is_due};
+use crate::member::Member;
+use crate::message::Body;
+use crate::{Destination, NodeKey, Record, Timestamp};
+
+pub(in crate::member) struct Replacement {
+    /// The newest known record. It gives this member's slot to another.
+    record: Arc<Record>,
+    /// The members that have sent such a record, at most a blocking quorum.
+    informed_keys: Vec<NodeKey>,
+    pub deadline: Option<Timestamp>,
+    attempt_count: u32,
+}
+
+impl Member {
+    /// Installs a decided record from `sender`, unless it swaps this voter out and too few members know that.
+    pub(in crate::member) fn handle_record(&mut self, sender: NodeKey, record: Arc<Record>) {
+        let is_replaced =
+            self.is_voter() && record.can_follow(&self.record) && record.swapped_slot == Some(self.slot);
+        if !is_replaced {
+            return self.learn_record(record);
+        }
+        let replacement = self.replacement.get_or_insert_with(|| Replacement {
+            record: record.clone(),
+            informed_keys: Vec::new(),
+            deadline: Some(self.now),
+            attempt_count: 0,
+        });
+        if record.find_slot(sender).is_some() && !replacement.informed_keys.contains(&sender) {
+            replacement.informed_keys.push(sender);
+        }
+        if replacement.informed_keys.len() >= self.geometry.blocking_quorum() {
+            self.learn_record(record);
+        } else if record.segment > replacement.record.segment {
+            replacement.record = record;
+        }
+    }
+
+    /// Returns the newest record that this member can send, which it may not have installed.
+    pub fn get_newest_record(&self) -> &Record {
+        self.replacement.as_ref().map_or(&self.record, |replacement| &replacement.record)
+    }
+
+    /// Sends the record to its members. Each answers the `GetRecord`, which has an older segment.
+    pub(in crate::member) fn handle_replacement_timeout(&mut self) {
+        let Some(replacement) = self.replacement.as_mut().filter(|other| is_due(other.deadline, self.now))
+        else {
+            return;
+        };
+        replacement.deadline =
+            Some(self.now + compute_backoff(self.config.retry_timeout, replacement.attempt_count));
+        replacement.attempt_count = replacement.attempt_count.saturating_add(1);
+        let record = replacement.record.clone();
+        for (slot, member) in record.iter_members() {
+            self.send(Destination::Member(slot, member.key), Body::Record(record.clone()));
+            self.send(Destination::Member(slot, member.key), Body::GetRecord);
+        }
+    }
+}

@@ -1,0 +1,396 @@
+//! Serves the table to the owner and to peers, and runs this member's own gathers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ramvault_codec::ErasureCode;
+
+use super::refill_decoder::RefillReply;
+use super::scrub::ScrubFaults;
+use crate::backoff::compute_backoff;
+use crate::gather::{Gather, Resolution};
+use crate::member::Member;
+use crate::member::membership::hints::Targets;
+use crate::member::replication::labels::ReplyKind;
+use crate::message::{Body, Fetch};
+use crate::{Cap, Destination, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
+
+/// A gather with a quorum stops waiting for the other voters after this many timeouts.
+const FINAL_ATTEMPT: u32 = 3;
+
+/// A gather without a quorum is dropped after this many timeouts. Whoever needs it asks again.
+const MAX_ATTEMPTS: u32 = 6;
+
+/// Limits the effect on later timeouts of replies that an outage has delayed.
+const MAX_FETCH_LATENCY: Duration = Duration::from_millis(500);
+
+/// The longest that replies which are still arriving postpone the retry of a request.
+pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::member) enum Purpose {
+    Refill { range: u32 },
+    Repair,
+    Scrub,
+}
+
+pub(in crate::member) struct GatherTask {
+    pub gather: Gather,
+    pub purpose: Purpose,
+    pub deadline: Timestamp,
+    /// This member's committed version of each sector. The host could damage the cells before a late answer.
+    own_versions: Vec<Version>,
+    /// The slots whose members had restarted when the gather began.
+    pub restarted_slots: SlotSet,
+    start_time: Timestamp,
+    attempt_count: u32,
+    /// The sources that were sent a loss probe after their last request.
+    probed_slots: SlotSet,
+    /// The slots whose retained shards arrived before a majority of answers. They are asked again after it.
+    pub deferred_slots: SlotSet,
+    /// Set once the answers may suffice.
+    pub decode: Option<Decode>,
+}
+
+/// The progress of a gather's decode, which takes several steps.
+#[derive(Default)]
+pub(in crate::member) struct Decode {
+    next_index: usize,
+    pub refill_replies: Vec<RefillReply>,
+    scrub_faults: ScrubFaults,
+}
+
+impl GatherTask {
+    /// A reply may have been delayed past a write that this member has applied since.
+    fn erase_superseded_shards(&self, shards: &mut ShardBatch) {
+        for (index, &version) in self.own_versions.iter().enumerate().take(shards.len()) {
+            shards.supersede(self.gather.geometry(), index, version, self.gather.request.position);
+        }
+    }
+
+    /// Returns `None` if the sector needs more answers, unless `is_final` tells that none are expected.
+    pub fn resolve_sector(&self, code: &mut ErasureCode, index: usize, is_final: bool) -> Option<Resolution> {
+        let position = self.gather.request.position;
+        let resolution = match self.gather.find_newest_version(index) {
+            None => Resolution::Unknown,
+            // Above this version a sector is being written, and the log delivers it.
+            Some(version) if version > position && self.purpose != Purpose::Repair => {
+                Resolution::Undecodable(version)
+            }
+            Some(version) => self.gather.decode(code, index, version),
+        };
+        let needs_more_shards = match resolution {
+            Resolution::Undecodable(version) => version <= position,
+            _ => !resolution.is_complete(),
+        };
+        (is_final || !needs_more_shards).then_some(resolution)
+    }
+}
+
+impl Member {
+    pub(in crate::member) fn handle_read(&mut self, fetch: Fetch, kind: ReplyKind) {
+        self.writer.last_message_time = self.now;
+        if self.answer_read(&fetch, kind) {
+            return;
+        }
+        self.writer.is_ack_pending = true;
+        // The owner's retry would come up to twice as late as the end of the catch-up.
+        let is_lagging = self.is_voter() && self.sequence.last() < fetch.position;
+        if is_lagging {
+            self.shorten_catch_up_backoff();
+        }
+        if is_lagging && self.deferred_reads.iter().all(|(read, _)| read.request_id != fetch.request_id) {
+            if Cap::DeferredReads.mark_if(self.deferred_reads.len() >= self.config.limits.read_batches) {
+                self.deferred_reads.pop_front();
+            }
+            self.deferred_reads.push_back((fetch, kind));
+        }
+    }
+
+    pub(in crate::member) fn answer_deferred_reads(&mut self) {
+        while let Some((fetch, kind)) =
+            self.deferred_reads.pop_front_if(|(fetch, _)| fetch.position <= self.sequence.last())
+        {
+            self.answer_read(&fetch, kind);
+        }
+    }
+
+    /// Returns whether it sent an answer.
+    fn answer_read(&mut self, fetch: &Fetch, kind: ReplyKind) -> bool {
+        // Unsealed answers from a read quorum prove that no later segment has begun.
+        let reply =
+            if self.is_voter() && !self.is_sealed() { self.create_fetch_reply(fetch, kind) } else { None };
+        let Some((owner, reply)) = self.record.owner.zip(reply) else { return false };
+        self.send(Destination::Node(owner.key), reply);
+        true
+    }
+
+    pub(in crate::member) fn handle_peer_fetch(&mut self, from: Slot, fetch: &Fetch) {
+        let answer = self.create_fetch_answer(fetch);
+        self.send_to_slot(from, answer);
+    }
+
+    /// Returns the answer to a peer or a candidate.
+    pub(in crate::member) fn create_fetch_answer(&mut self, fetch: &Fetch) -> Body {
+        if !self.is_voter() {
+            let shards = self.read_retained_shards(fetch);
+            return Body::FetchDeclined {
+                request_id: fetch.request_id,
+                progress: self.get_progress(),
+                shards,
+            };
+        }
+        self.create_fetch_reply(fetch, ReplyKind::ShardsAndHeader)
+            .unwrap_or_else(|| Body::Status { progress: self.get_progress(), is_request: false })
+    }
+
+    pub(super) fn is_valid_fetch(&self, fetch: &Fetch) -> bool {
+        fetch.sectors.len() <= self.refill_ranges.get_fetch_limit()
+            && fetch.sectors.iter().all(|&sector| self.ranges.contains(sector))
+    }
+
+    /// Returns `None` until this member has applied the request's position.
+    fn create_fetch_reply(&mut self, fetch: &Fetch, kind: ReplyKind) -> Option<Body> {
+        if !self.is_valid_fetch(fetch) {
+            self.counters.refused_messages += 1;
+            return None;
+        }
+        self.raise_commit(fetch.position);
+        if self.sequence.last() < fetch.position {
+            return None;
+        }
+        let mut shards = self.read_shards(&fetch.sectors, kind);
+        shards.recurrence_count = self.repair.recurrence_count;
+        Some(Body::FetchReply { request_id: fetch.request_id, progress: self.get_progress(), shards })
+    }
+
+    /// Allows for a few large replies queued on a slow link, and for more once replies are that slow:
+    /// a reply that is only queued must not be requested again.
+    pub(in crate::member) fn get_fetch_timeout(&self, attempt_count: u32) -> Duration {
+        compute_backoff((self.config.retry_timeout * 5).max(self.fetch_latency * 2), attempt_count)
+    }
+
+    pub(super) fn has_gather(&self, purpose: Purpose) -> bool {
+        self.gathers.iter().any(|task| task.purpose == purpose)
+    }
+
+    pub(super) fn start_gather(
+        &mut self,
+        purpose: Purpose,
+        position: Version,
+        sectors: Arc<[SectorIndex]>,
+        sources: Targets,
+    ) {
+        let mut gather = Gather::new(self.geometry, self.create_request_id(), position, sectors);
+        gather.occupied_slots = (purpose != Purpose::Scrub).then(|| self.record.get_occupied_slots());
+        let mut task = GatherTask {
+            own_versions: self.storage.list_versions(&gather.request.sectors),
+            gather,
+            purpose,
+            deadline: self.now + self.get_fetch_timeout(0),
+            restarted_slots: self.list_restarted_slots(),
+            start_time: self.now,
+            attempt_count: 0,
+            probed_slots: SlotSet::default(),
+            deferred_slots: SlotSet::default(),
+            decode: None,
+        };
+        self.ask_sources(&mut task, sources);
+        self.gathers.push(task);
+    }
+
+    fn ask_sources(&mut self, GatherTask { gather, purpose, .. }: &mut GatherTask, sources: Targets) {
+        let is_suspect = *purpose == Purpose::Repair && self.has_hinted_sector(&gather.request.sectors);
+        let create_body = if is_suspect { Body::FetchSuspect } else { Body::Fetch };
+        gather.asked = gather.asked.union(self.ask_targets(sources, &create_body(gather.request.clone())));
+    }
+
+    /// A gather may outlive a write, and must not keep the shards that the write erases.
+    pub(in crate::member) fn supersede_gathered_shards(&mut self, sector: SectorIndex, version: Version) {
+        for task in &mut self.gathers {
+            if let Some(index) = task.gather.find_index(sector) {
+                task.gather.supersede(index, version);
+                task.own_versions[index] = version.max(task.own_versions[index]);
+                if let Some(decode) = &mut task.decode {
+                    decode.refill_replies.iter_mut().for_each(|reply| {
+                        reply.supersede(self.geometry, sector, version, task.gather.request.position)
+                    });
+                }
+            }
+        }
+    }
+
+    fn find_gather(&self, request_id: u64) -> Option<usize> {
+        self.gathers.iter().position(|task| task.gather.request.request_id == request_id)
+    }
+
+    pub(in crate::member) fn handle_fetch_declined(
+        &mut self,
+        from: Slot,
+        request_id: u64,
+        mut shards: ShardBatch,
+    ) {
+        if let Some(task_index) = self.find_gather(request_id) {
+            let mut task = self.gathers.swap_remove(task_index);
+            // A retained shard may be stale, and only the voters' answers show that.
+            if !task.gather.has_majority() && (!shards.is_empty() || task.deferred_slots.contains(from)) {
+                task.deferred_slots.insert(from);
+            } else {
+                task.erase_superseded_shards(&mut shards);
+                task.gather.add_decline(from, shards);
+            }
+            self.vote_without_repair(&task);
+            self.advance_gather(task);
+        }
+    }
+
+    pub(in crate::member) fn handle_fetch_reply(
+        &mut self,
+        from: Slot,
+        request_id: u64,
+        mut shards: ShardBatch,
+    ) {
+        if shards.is_empty() {
+            return self.handle_loss_probe_reply(from, request_id);
+        }
+        let Some(task_index) = self.find_gather(request_id) else { return };
+        self.gathers[task_index].erase_superseded_shards(&mut shards);
+        if self.gathers[task_index].gather.add_reply(from, shards) {
+            let mut task = self.gathers.swap_remove(task_index);
+            if task.gather.has_majority() && !task.deferred_slots.is_empty() {
+                let sources = std::mem::take(&mut task.deferred_slots);
+                self.ask_sources(&mut task, sources.into());
+            }
+            let latency = self.now.saturating_sub(task.start_time).min(MAX_FETCH_LATENCY);
+            self.fetch_latency = (self.fetch_latency * 7 + latency) / 8;
+            self.advance_gather(task);
+        }
+    }
+
+    pub(in crate::member) fn handle_gather_timeouts(&mut self) {
+        while let Some(index) =
+            self.gathers.iter().position(|task| task.decode.is_none() && task.deadline <= self.now)
+        {
+            let mut task = self.gathers.swap_remove(index);
+            let awaited = task.gather.asked.difference(task.gather.get_responding_slots());
+            if self.guess_is_any_sending(awaited) && self.now < task.start_time + MAX_RETRY_DELAY {
+                self.postpone_gather_retry(task);
+                continue;
+            }
+            task.attempt_count += 1;
+            task.deadline =
+                self.now + self.get_fetch_timeout(task.attempt_count).max(Duration::from_nanos(1));
+            task.gather.asked = task.gather.get_answered_slots();
+            if task.attempt_count <= MAX_ATTEMPTS {
+                if let Purpose::Refill { range } = task.purpose {
+                    self.send_refill_pending(range, task.gather.request.position);
+                    (task.gather.asked, task.probed_slots) = (task.gather.asked.union(awaited), awaited);
+                    self.send_loss_probe(awaited, task.gather.request.request_id);
+                }
+                self.ask_remaining_sources(&mut task);
+                self.advance_gather(task);
+            }
+        }
+    }
+
+    /// Sends a `Fetch` without sectors. Its small answer follows a reply that is queued on a slow link, so it
+    /// arrives first only if the request or the reply was lost.
+    pub(super) fn send_loss_probe(&mut self, slots: SlotSet, request_id: u64) {
+        self.send_request(
+            slots,
+            &Body::Fetch(Fetch { request_id, position: Version(0), sectors: Arc::default() }),
+        );
+    }
+
+    fn handle_loss_probe_reply(&mut self, from: Slot, request_id: u64) {
+        let Some(task_index) = self.find_gather(request_id) else {
+            return self.handle_lost_range(request_id);
+        };
+        let mut task = self.gathers.swap_remove(task_index);
+        if task.probed_slots.difference(task.gather.get_answered_slots()).contains(from) {
+            let source = SlotSet::from_iter([from]);
+            task.probed_slots = task.probed_slots.difference(source);
+            self.ask_sources(&mut task, source.into());
+        }
+        self.gathers.push(task);
+    }
+
+    /// Still asks the sources that have not been asked, so that one slow source does not set the rate.
+    fn postpone_gather_retry(&mut self, mut task: GatherTask) {
+        let age = self.now.saturating_sub(task.start_time);
+        task.deadline = self.now + age.min(self.get_fetch_timeout(MAX_ATTEMPTS)).max(Duration::from_nanos(1));
+        if let Purpose::Refill { range } = task.purpose {
+            self.send_refill_pending(range, task.gather.request.position);
+        }
+        self.ask_remaining_sources(&mut task);
+        self.gathers.push(task);
+    }
+
+    fn ask_remaining_sources(&mut self, task: &mut GatherTask) {
+        let sources = self.record.get_occupied_slots().difference(task.gather.asked);
+        self.ask_sources(task, sources.into());
+    }
+
+    /// This decides only when to stop waiting. Giving up on a sector takes a `LossProof`.
+    fn expects_no_answer(&self, task: &GatherTask) -> bool {
+        task.gather.get_responding_slots() == self.record.get_occupied_slots()
+            || task.attempt_count >= FINAL_ATTEMPT
+    }
+
+    /// Keeps `task`, and starts its decode if its answers may suffice or no more are expected.
+    fn advance_gather(&mut self, mut task: GatherTask) {
+        let is_ready =
+            task.gather.has_quorum() && (task.purpose != Purpose::Scrub || self.expects_no_answer(&task));
+        if is_ready && task.decode.is_none() {
+            let refill_replies = self.create_refill_replies(&task);
+            task.decode = Some(Decode { refill_replies, ..Decode::default() });
+        }
+        self.gathers.push(task);
+    }
+
+    /// Returns the index of the oldest gather that has a decode.
+    pub(super) fn find_decoding_gather(&self) -> Option<usize> {
+        let tasks = self.gathers.iter().enumerate().filter(|(_, task)| task.decode.is_some());
+        tasks.min_by_key(|(_, task)| task.start_time).map(|(task_index, _)| task_index)
+    }
+
+    /// Decodes the next sectors of a gather, and finishes it after the last. One that needs more answers starts again.
+    pub(super) fn continue_decode(&mut self, task_index: usize) {
+        let mut task = self.gathers.swap_remove(task_index);
+        let Some(mut decode) = task.decode.take() else { return self.gathers.push(task) };
+        let (is_final, sector_count) = (self.expects_no_answer(&task), task.gather.request.sectors.len());
+        // A repair must store what one set of answers shows, and is rare.
+        let step_length = if task.purpose == Purpose::Repair {
+            sector_count
+        } else {
+            self.config.limits.decode_step_sectors
+        };
+        let indexes = decode.next_index
+            ..decode.next_index
+                + Cap::DecodeStepSectors.truncate(sector_count - decode.next_index, step_length);
+        decode.next_index = indexes.end;
+        let result = match task.purpose {
+            Purpose::Refill { .. } => {
+                self.decode_refill_sectors(&task, indexes, is_final, &mut decode.refill_replies)
+            }
+            Purpose::Scrub => self.scrub_sectors(&task, indexes, &mut decode.scrub_faults),
+            Purpose::Repair => {
+                let resolutions: Option<Vec<_>> =
+                    indexes.map(|index| task.resolve_sector(&mut self.code, index, is_final)).collect();
+                resolutions.map(|resolutions| self.finish_repair(&task.gather, &resolutions))
+            }
+        };
+        match task.purpose {
+            _ if result.is_none() => {
+                self.ask_remaining_sources(&mut task);
+                self.gathers.push(task);
+            }
+            _ if decode.next_index < sector_count => {
+                self.gathers.push(GatherTask { decode: Some(decode), ..task })
+            }
+            Purpose::Refill { range } => self.send_refill_replies(range, decode.refill_replies),
+            Purpose::Scrub => self.finish_scrub(&task.gather, decode.scrub_faults),
+            Purpose::Repair => {}
+        }
+    }
+}

@@ -1,0 +1,355 @@
+//! A joiner's side of refill: requests every range, stores its shards, and becomes a voter.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::fetch::{GatherTask, MAX_RETRY_DELAY, Purpose};
+use super::refill_window::RefillWindow;
+use crate::backoff::find_earliest;
+use crate::member::membership::hints::Targets;
+use crate::member::storage::Origin;
+use crate::member::{Member, RefillMode, Role};
+use crate::message::Body;
+use crate::{Cap, Content, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
+
+/// After this many attempts at a range, a joiner no longer trusts its guess of who votes.
+const MAX_VOTER_ATTEMPTS: u32 = 2;
+
+/// The host repeats its limit every second. Without a host, a joiner refills at its own pace.
+const HOST_LIMIT_LIFETIME: Duration = Duration::from_secs(3);
+
+/// A decoder repeats `RefillPending` at least every second, on a link that is congested.
+const PENDING_LIFETIME: Duration = Duration::from_secs(5);
+
+/// The longest that a joiner waits for a decoder that answers nothing, whose reply may be queued.
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The share of the host's repair budget that this joiner has.
+#[derive(Clone, Copy)]
+pub(in crate::member) struct HostLimit {
+    range_count: usize,
+    expiry_time: Timestamp,
+}
+
+#[derive(Clone, Copy)]
+struct OpenRange {
+    deadline: Timestamp,
+    request_time: Timestamp,
+    attempt_count: u32,
+    decoder: SlotSet,
+    /// Every decoder that was asked, and when the first one was.
+    asked: SlotSet,
+    open_time: Timestamp,
+    /// When the last `RefillPending` expires.
+    pending_until: Timestamp,
+    /// The `request_id` of the loss probes to `decoder`, until it has answered one.
+    probe_id: Option<u64>,
+    /// The decoders in a row that have answered nothing.
+    silence_count: u32,
+}
+
+impl OpenRange {
+    fn new(now: Timestamp) -> Self {
+        Self {
+            deadline: now,
+            request_time: now,
+            attempt_count: 0,
+            decoder: SlotSet::default(),
+            asked: SlotSet::default(),
+            open_time: now,
+            pending_until: now,
+            probe_id: None,
+            silence_count: 0,
+        }
+    }
+}
+
+pub(in crate::member) struct Refill {
+    /// The ranges supply at least the versions through this one, and the log all later ones.
+    pub base: Version,
+    is_done: Vec<bool>,
+    done_count: u32,
+    /// Every lower range is done or open.
+    next_range: u32,
+    open_ranges: BTreeMap<u32, OpenRange>,
+    window: RefillWindow,
+    /// The decaying maximum of the time that a range took.
+    latency: Option<Duration>,
+    /// The highest version that was left to the log.
+    skipped: Version,
+    started: Timestamp,
+    range_interval: Duration,
+}
+
+impl Refill {
+    pub fn done_count(&self) -> u32 {
+        self.done_count
+    }
+
+    /// Returns when the window, `host_limit` and `max_refill_rate` allow the next range, if one remains.
+    fn find_next_range_time(&self, host_limit: Option<HostLimit>) -> Option<Timestamp> {
+        let has_next = (self.next_range as usize) < self.is_done.len();
+        let is_deferred = Cap::RefillWindow.mark_if(has_next && self.open_ranges.len() >= self.window.size());
+        let reached_limit = host_limit.filter(|limit| self.open_ranges.len() >= limit.range_count);
+        let earliest_time = reached_limit.map_or(self.started, |limit| limit.expiry_time);
+        (has_next && !is_deferred)
+            .then(|| earliest_time.max(self.started + self.range_interval * self.next_range))
+    }
+}
+
+impl Member {
+    /// For the next 3 s, lets a refill open a range only while fewer than `range_count` of 128 sectors are open.
+    /// At 0 the joiner still stores the ranges that other joiners request.
+    pub fn limit_refill(&mut self, now: Timestamp, range_count: u32) {
+        self.now = now;
+        let range_count = self.refill_ranges.scale_limit(range_count) as usize;
+        let is_resumed = self.is_refill_paused() && range_count > 0;
+        self.host_refill_limit = Some(HostLimit { range_count, expiry_time: now + HOST_LIMIT_LIFETIME });
+        if let Some(prefill) = self.prefill.as_mut().filter(|_| is_resumed) {
+            prefill.request_now(now);
+        }
+        if self.role == Role::Refilling {
+            self.ask_unreported_peers();
+        }
+    }
+
+    /// Returns true from the first range of a refill or prefill of an array that has been written.
+    pub fn is_filling_written_table(&self) -> bool {
+        self.refill.as_ref().is_some_and(|refill| refill.base > Version(0) && refill.done_count > 0)
+    }
+
+    pub(super) fn is_refill_paused(&self) -> bool {
+        self.host_refill_limit.is_some_and(|limit| limit.range_count == 0 && self.now < limit.expiry_time)
+    }
+
+    pub(in crate::member) fn start_refill(&mut self, base: Version) {
+        let range_count = self.refill_ranges.count();
+        let min_duration = self.config.max_refill_rate.map_or(Duration::ZERO, |rate| {
+            Duration::from_secs(self.ranges.sector_count().into()) / rate.get()
+        });
+        let max_window = self.refill_ranges.scale_limit(self.config.refill_window);
+        self.peers.hints.record_refill_start(self.slot);
+        self.refill = Some(Refill {
+            base,
+            is_done: vec![false; range_count as usize],
+            done_count: 0,
+            next_range: 0,
+            open_ranges: BTreeMap::new(),
+            window: RefillWindow::new(max_window, self.config.retry_timeout * 5 / 2, self.now),
+            latency: None,
+            skipped: Version(0),
+            started: self.now,
+            range_interval: min_duration / range_count,
+        });
+    }
+
+    /// A new record has cancelled the decoders' gathers. Finished ranges stay valid.
+    pub(in crate::member) fn restart_refill_requests(&mut self) {
+        for open_range in self.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut()) {
+            *open_range = OpenRange::new(self.now);
+        }
+    }
+
+    pub(in crate::member) fn get_refill_deadline(&self) -> Option<Timestamp> {
+        let refill = self.refill.as_ref()?;
+        let retry_time = refill
+            .open_ranges
+            .values()
+            .take(refill.window.size())
+            .map(|open_range| open_range.deadline)
+            .min();
+        find_earliest([retry_time, refill.find_next_range_time(self.host_refill_limit)])
+    }
+
+    pub(in crate::member) fn drive_refill(&mut self) {
+        let Some(mut refill) = self.refill.take() else { return };
+        refill.window.check_congestion(self.now, refill.open_ranges.len());
+        while refill.find_next_range_time(self.host_refill_limit).is_some_and(|time| time <= self.now) {
+            // Another joiner's request may have delivered this range already.
+            if !refill.is_done[refill.next_range as usize] {
+                refill.open_ranges.insert(refill.next_range, OpenRange::new(self.now));
+            }
+            refill.next_range += 1;
+        }
+        let first_needed_range = refill.open_ranges.first_key_value().map_or(0, |(&range, _)| range);
+        let now = self.now;
+        // After the window has shrunk, the ranges beyond it are not requested again yet.
+        let open_ranges = refill.open_ranges.iter_mut().take(refill.window.size());
+        for (&range, open_range) in open_ranges.filter(|(_, open_range)| open_range.deadline <= now) {
+            if self.should_postpone_range_retry(open_range, refill.latency) {
+                open_range.deadline = now + self.get_fetch_timeout(0);
+                continue;
+            }
+            let silence_timeout = self.get_silence_timeout(open_range.silence_count, refill.latency);
+            match open_range.probe_id {
+                Some(probe_id) if now < open_range.request_time + silence_timeout => {
+                    self.send_loss_probe(open_range.decoder, probe_id);
+                    let probe_time = now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(1));
+                    open_range.deadline = probe_time.min(open_range.request_time + silence_timeout);
+                    continue;
+                }
+                Some(_) => open_range.silence_count = open_range.silence_count.saturating_add(1),
+                None => open_range.silence_count = 0,
+            }
+            let decoder = self.choose_decoder(range, open_range.attempt_count);
+            open_range.decoder = self.ask_targets(decoder, &Body::Refill { range, first_needed_range });
+            open_range.asked = open_range.asked.union(open_range.decoder);
+            open_range.probe_id = Some(self.create_request_id());
+            // Longer than the decoder's own first timeout, after which it replaces a dead source.
+            open_range.deadline = now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(2));
+            open_range.request_time = now;
+            open_range.attempt_count = open_range.attempt_count.saturating_add(1);
+        }
+        self.refill = Some(refill);
+    }
+
+    /// A reply that is on its way gets a multiple of the other ranges' `latency`, so a single slow decoder is replaced.
+    fn should_postpone_range_retry(&self, open_range: &OpenRange, latency: Option<Duration>) -> bool {
+        let delay = latency.map_or(MAX_RETRY_DELAY, |latency| (latency * 2).max(self.get_fetch_timeout(1)));
+        let delay = delay.saturating_mul(2_u32.saturating_pow(open_range.attempt_count)).min(MAX_RETRY_DELAY);
+        (self.now < open_range.pending_until || self.guess_is_any_sending(open_range.asked))
+            && self.now < open_range.request_time + delay
+    }
+
+    /// Starts at the first retry's timeout, or at twice the other ranges' `latency`, and grows fourfold with each silence.
+    fn get_silence_timeout(&self, silence_count: u32, latency: Option<Duration>) -> Duration {
+        let timeout = self.get_fetch_timeout(2).max(latency.unwrap_or_default() * 2);
+        timeout.saturating_mul(4_u32.saturating_pow(silence_count)).min(MAX_SILENCE_TIMEOUT)
+    }
+
+    /// The decoder has answered a loss probe, so it has no reply on its way.
+    pub(super) fn handle_lost_range(&mut self, probe_id: u64) {
+        let mut open_ranges = self.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut());
+        if let Some(open_range) = open_ranges.find(|open_range| open_range.probe_id == Some(probe_id)) {
+            (open_range.probe_id, open_range.deadline) = (None, self.now);
+        }
+    }
+
+    pub(in crate::member) fn handle_refill_pending(&mut self, range: u32) {
+        if let Some(open_range) = self.refill.as_mut().and_then(|refill| refill.open_ranges.get_mut(&range)) {
+            open_range.pending_until = self.now + PENDING_LIFETIME;
+        }
+    }
+
+    /// Requests again at once what `slot` was asked to decode, because it has reported that it does not vote.
+    pub(in crate::member) fn replace_decoder(&mut self, slot: Slot) {
+        let open_ranges = self.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut());
+        for open_range in open_ranges.filter(|open_range| open_range.decoder.contains(slot)) {
+            // Later attempts ask any member, and would repeat without a pause if no voter answers.
+            if open_range.attempt_count <= MAX_VOTER_ATTEMPTS {
+                (open_range.probe_id, open_range.deadline) = (None, self.now);
+            }
+        }
+    }
+
+    /// Joiners that know the same voters choose the same decoder, which then decodes once for all.
+    fn choose_decoder(&self, range: u32, attempt_count: u32) -> Targets {
+        if let Some(sources) = self.get_prefill_sources() {
+            let responsive = self.guess_responsive_voters().intersection(sources).require_count(1, sources);
+            return responsive.take_one(range as usize + attempt_count as usize);
+        }
+        if self.config.refill_mode == RefillMode::Joiner {
+            return SlotSet::from_iter([self.slot]).into();
+        }
+        let others = self.get_other_slots();
+        let responsive = self.guess_responsive_voters().intersection(others).require_count(1, others);
+        let candidates = if attempt_count >= MAX_VOTER_ATTEMPTS { others.into() } else { responsive };
+        candidates.take_one(range as usize + attempt_count as usize)
+    }
+
+    pub(in crate::member) fn handle_refill_reply(&mut self, from: Slot, range: u32, shards: &ShardBatch) {
+        let is_valid = shards.iter_sectors().all(|sector| self.ranges.contains(sector));
+        let is_needed = |refill: &mut Refill| is_valid && refill.is_done.get(range as usize) == Some(&false);
+        let Some(mut refill) = self.refill.take_if(is_needed) else { return };
+        let mut upcoming = shards.iter_sectors();
+        for (index, write) in shards.iter(self.geometry).enumerate() {
+            self.storage.get_cells().prefetch(index, &mut upcoming);
+            if write.content == Content::Unknown {
+                if self.retained_version.is_some() {
+                    self.mark_version_unknown(write.sector, refill.base);
+                } else if self.storage.invalidate_unwritten(write.sector) {
+                    self.repair.add_unknown_sector(write.sector, refill.base);
+                    self.mark_damaged(write.sector);
+                }
+            } else if write.version > refill.base && self.prefill.is_none() {
+                // A candidate gets no live writes, and the writer may outrun its copy of the log.
+                self.counters.refill_skips += 1;
+                refill.skipped = refill.skipped.max(write.version);
+            } else if write.version > Version(0) {
+                self.counters.refill_writes += 1;
+                self.store_copied_write(write);
+            }
+        }
+        refill.window.record_lead(range.saturating_sub(refill.next_range));
+        refill.is_done[range as usize] = true;
+        refill.done_count += 1;
+        if let Some(open_range) = refill.open_ranges.get(&range).filter(|open| open.asked.contains(from)) {
+            let is_last_decoder = open_range.decoder.contains(from);
+            let request_time = if is_last_decoder { open_range.request_time } else { open_range.open_time };
+            let latency = self.now.saturating_sub(request_time).min(MAX_RETRY_DELAY);
+            refill.latency = refill.latency.map(|earlier| earlier * 3 / 4).max(Some(latency));
+        }
+        let open_count = refill.open_ranges.len();
+        if let Some(OpenRange { request_time, attempt_count: 1, .. }) = refill.open_ranges.remove(&range) {
+            refill.window.record_reply(self.now, self.now.saturating_sub(request_time), open_count);
+        }
+        self.refill = Some(refill);
+        self.drive_refill();
+    }
+
+    /// A decoder sends the spare of every version above `stable`, but an incumbent may not have got it.
+    pub(super) fn store_copied_write(&mut self, write: SectorShards<'_>) {
+        let lacks_spare = matches!(write.content, Content::Data { primary: Some(_), spare: None });
+        if lacks_spare && self.geometry.has_spares() && write.version > self.sequence.stable() {
+            self.sequence.mark_unprotected(write.version);
+        }
+        // The repair of a missing primary gets the header from a quorum instead.
+        let header =
+            write.header.filter(|_| self.prefill.is_none() || crate::gather::is_header_verified(write));
+        self.store_committed(SectorShards { header, ..write }, Origin::Log);
+    }
+
+    /// Returns true if this joiner has every range, and has *applied* every version that it skipped. With `last`
+    /// alone it could omit an older write from a peer's catch-up while its `commit` does not cover the newer one.
+    pub(in crate::member) fn has_copied_all_ranges(&self) -> bool {
+        let (range_count, applied) = (self.refill_ranges.count(), self.sequence.applied());
+        self.refill
+            .as_ref()
+            .is_some_and(|refill| refill.done_count == range_count && applied >= refill.skipped)
+    }
+
+    /// A decoder's timeout leaves a sector pending. The slot stays down until that is repaired or proven lost.
+    pub(super) fn is_refill_complete(&self) -> bool {
+        self.has_copied_all_ranges() && !self.repair.has_pending_sector()
+    }
+
+    pub(in crate::member) fn finish_refill(&mut self) {
+        if self.is_refill_complete() {
+            self.become_voter();
+        }
+    }
+
+    /// Makes a joiner that lacks only repairs a damaged voter, if `task` shows that no read quorum is left to supply
+    /// them. Waiting would turn the damage of a few sectors into the loss of the array.
+    pub(super) fn vote_without_repair(&mut self, task: &GatherTask) {
+        // A slot that declines has been refilling since before the gather began, so all were down at one time.
+        let down_slots = task.restarted_slots.union(task.gather.declined).union(task.deferred_slots);
+        let source_count = self.record.get_occupied_slots().difference(down_slots).len();
+        if task.purpose == Purpose::Repair
+            && source_count < self.geometry.read_quorum()
+            && self.role == Role::Refilling
+            && self.has_copied_all_ranges()
+        {
+            self.become_voter();
+        }
+    }
+
+    pub(in crate::member) fn become_voter(&mut self) {
+        self.refill = None;
+        self.role = Role::Voter;
+        self.writer.is_ack_pending = true;
+        for slot in self.record.get_occupied_slots().iter() {
+            self.send_status(slot);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! A planned exit. The host may ask, but only a seal lets a voter give up its shards.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::member::{Member, Role};
+use crate::{SlotSet, Timestamp};
+
+/// A host repeats its request every second, and withdraws it by stopping.
+const LEAVE_LIFETIME: Duration = Duration::from_secs(3);
+
+/// Why a voter has not left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{voter_count} undamaged voters would remain, and the margin requires {required_count}")]
+pub struct LeaveRefusal {
+    pub voter_count: usize,
+    pub required_count: usize,
+}
+
+pub(in crate::member) struct LeaveRequest {
+    required_count: usize,
+    /// This member's slot, and those that leave with it.
+    leaving_slots: SlotSet,
+    /// Whether the member stays unless a successor takes its slot in the same record.
+    needs_successor: bool,
+    expiry_time: Timestamp,
+    refusal: Option<LeaveRefusal>,
+}
+
+impl Member {
+    /// Asks the member to wipe itself, if the array can then lose `companions` and `margin` more members.
+    /// A successor that is ready takes its slot.
+    pub fn request_leave(&mut self, now: Timestamp, margin: u8, companions: SlotSet) {
+        self.now = now;
+        if self.role == Role::Voter {
+            self.add_leave_request(margin, companions, false);
+        } else if !self.has_promised_swap() {
+            // No quorum has counted it. Only the member can know that at the moment of the exit.
+            self.retire();
+        }
+    }
+
+    /// Asks a voter to leave as soon as a successor is ready, if the array could lose that and `margin` more members.
+    pub fn request_handover(&mut self, now: Timestamp, margin: u8) {
+        self.now = now;
+        if self.role == Role::Voter {
+            self.add_leave_request(margin, SlotSet::default(), true);
+        }
+    }
+
+    fn add_leave_request(&mut self, margin: u8, companions: SlotSet, needs_successor: bool) {
+        // A request that has expired unnoticed must not pass on its tag check.
+        if !self.has_current_leave_request() {
+            self.tag_check = None;
+        }
+        let previous = self.reasons.leave.take();
+        self.reasons.leave = Some(LeaveRequest {
+            required_count: self.geometry.read_quorum() + usize::from(margin),
+            leaving_slots: companions.union([self.slot].into_iter().collect()),
+            needs_successor,
+            expiry_time: self.now + LEAVE_LIFETIME,
+            refusal: previous.as_ref().and_then(|request| request.refusal),
+        });
+        if self.has_leave_reason() && previous.is_none_or(|request| request.needs_successor) {
+            self.add_request();
+        }
+    }
+
+    pub(in crate::member) fn has_current_leave_request(&self) -> bool {
+        self.reasons.leave.as_ref().is_some_and(|request| self.now < request.expiry_time)
+    }
+
+    pub(in crate::member) fn expects_planned_seal(&self) -> bool {
+        self.has_current_leave_request()
+            || self.candidates.iter().any(|candidate| candidate.slot == self.slot)
+    }
+
+    /// A handover needs no probe until a successor is ready.
+    pub(super) fn has_leave_reason(&self) -> bool {
+        self.may_vacate_slot()
+            || (self.reasons.leave.is_some() && self.list_ready_slots().contains(self.slot))
+    }
+
+    pub(in crate::member) fn may_vacate_slot(&self) -> bool {
+        self.reasons.leave.as_ref().is_some_and(|request| !request.needs_successor)
+    }
+
+    /// Returns the peers that have checked all their tags for this request, once that check has ended.
+    pub(super) fn get_checked_slots(&self) -> Option<SlotSet> {
+        self.tag_check.as_ref()?.get_result()
+    }
+
+    /// Returns true if the tag check has ended, and otherwise makes sure that it runs on the other `voters`.
+    pub(super) fn require_tag_check(&mut self, voters: SlotSet) -> bool {
+        if self.tag_check.is_none() {
+            self.start_tag_check(voters.intersection(self.get_other_slots()));
+        }
+        self.get_checked_slots().is_some()
+    }
+
+    /// A finished check permits only the proposal that follows it, because cells can change during any delay.
+    pub(in crate::member) fn discard_finished_tag_check(&mut self) {
+        self.tag_check.take_if(|check| check.get_result().is_some());
+    }
+
+    /// Returns true if the request and its tag check are still current, and `undamaged_voters` have the margin.
+    pub(super) fn confirm_vacancy(&mut self, undamaged_voters: SlotSet) -> bool {
+        self.expire_leave_request();
+        self.check_leave(undamaged_voters) && self.get_checked_slots().is_some()
+    }
+
+    pub(in crate::member) fn get_leave_refusal(&self) -> Option<LeaveRefusal> {
+        self.reasons.leave.as_ref()?.refusal
+    }
+
+    pub(super) fn expire_leave_request(&mut self) {
+        self.reasons.leave.take_if(|request| request.expiry_time <= self.now);
+        if !self.may_vacate_slot() {
+            self.tag_check = None;
+        }
+    }
+
+    /// Returns a refusal if this member asks to leave, and `undamaged_voters` lack the margin.
+    pub(super) fn find_leave_refusal(&self, undamaged_voters: SlotSet) -> Option<LeaveRefusal> {
+        let &LeaveRequest { required_count, leaving_slots, .. } = self.reasons.leave.as_ref()?;
+        let voters =
+            self.get_checked_slots().map_or(undamaged_voters, |slots| slots.intersection(undamaged_voters));
+        let voter_count = voters.difference(leaving_slots).len();
+        (voter_count < required_count).then_some(LeaveRefusal { voter_count, required_count })
+    }
+
+    /// Returns true if this member asks to leave, and `undamaged_voters` have the margin.
+    pub(super) fn check_leave(&mut self, undamaged_voters: SlotSet) -> bool {
+        let refusal = self.find_leave_refusal(undamaged_voters);
+        let Some(request) = &mut self.reasons.leave else { return false };
+        request.refusal = refusal;
+        if refusal.is_some() {
+            self.discard_finished_tag_check();
+        }
+        refusal.is_none()
+    }
+}
