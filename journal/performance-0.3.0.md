@@ -37,7 +37,7 @@ The figures are of `0b32366`, or of `c8bd9f8` where marked †. The [present rel
 | 3 partitioned for 8 s † | | 79, 138, 104 ms: 4.2, 6.6, 4.5 times. Valkey, in one run: 179,294 errors | missed |
 | The same, one way † | | 59, 42, 70 ms: 2.1, 1.8, 3.9 times | met in 2 of 3 |
 | One with 50 ms of delay and 5% loss † | | 16, 16, 21 ms: 1.1, 1.2, 1.5 times | met |
-| 3 destroyed, and [healed](../docs/healing.md) with no operator; one run † | | 561 ms as the standbys start, then 71 to 139 ms. Two of the seconds before the fault had 430 and 506 ms | missed |
+| 3 destroyed, and [healed](../docs/control-plane.md#healing) with no operator; one run † | | 561 ms as the standbys start, then 71 to 139 ms. Two of the seconds before the fault had 430 and 506 ms | missed |
 | The same: full redundancy | | at most 21.5 s after the grace period | met |
 | **One machine** | | | |
 | Update p99, with the hot sectors in their homes at the start | Valkey's; about 1 ms | 10.5, 7.9, 8.4 ms; Valkey 2.0, 1.9, 1.9 ms | missed |

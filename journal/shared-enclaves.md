@@ -13,7 +13,7 @@ Release 0.3.0 on one 32-vCPU machine, with 3 million sectors at 20,000 updates/s
 | its cores | 8.4, 7.8, 7.5 | 5.8, 5.4, 5.4 |
 | peak updates/s, in thousands (noisy host) | 148, 153, 213 | 102, 84, 98 |
 
-So fewer processes should fix the cold start and save CPU, and one thread per enclave could lower the peak. [docs/enclave.md](../docs/enclave.md) describes the result.
+So fewer processes should fix the cold start and save CPU, and one thread per enclave could lower the peak. [docs/enclave.md](../docs/architecture.md#the-enclave) describes the result.
 
 ## Keys
 

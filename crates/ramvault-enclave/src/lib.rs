@@ -1,5 +1,5 @@
 //! A storage enclave: a control thread, and lanes that run its members between their sockets and their tables.
-//! The host starts the `ramvault-enclave` binary and drives it through [`control`]. See `docs/enclave.md`.
+//! The host starts the `ramvault-enclave` binary and drives it through [`control`]. See `docs/architecture.md`.
 
 mod acceptor;
 pub mod control;

@@ -1,4 +1,4 @@
-//! Seeded faults on real processes under load, with every answer recorded and checked (docs/chaos.md).
+//! Seeded faults on real processes under load, with every answer recorded and checked (docs/testing.md).
 
 mod backups;
 mod faults;

@@ -1,5 +1,5 @@
 //! Seeded operator commands, interrupted and concurrent, on a [`Fleet`](crate::fleet::Fleet) under faults
-//! (docs/chaos.md). [`run_chaos`](crate::chaos::run_chaos) supplies the load and checks its history.
+//! (docs/testing.md). [`run_chaos`](crate::chaos::run_chaos) supplies the load and checks its history.
 
 mod commands;
 mod convergence;

@@ -2,7 +2,7 @@
 //!
 //! Each test proves that it reached the situation that it describes, asserts the required result, and
 //! then requires service to resume. The cluster also checks the protocol's invariants after every step.
-//! `docs/fault-schedules.md` lists the tests. `RAMVAULT_TRACE=1` prints every step.
+//! `journal/fault-schedules.md` lists the tests. `RAMVAULT_TRACE=1` prints every step.
 
 mod attach;
 mod backoffs;

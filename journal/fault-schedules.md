@@ -2,7 +2,7 @@
 
 Published attacks, bugs of other systems and this project's own, adapted to an array of 13 and scripted on the simulator's cluster. Each test
 proves that it reached the situation, asserts the result, and then requires full redundancy and new commits. The cluster also
-checks the [protocol's](protocol.md) invariants after every step.
+checks the protocol's invariants after every step.
 
 ```sh
 cargo test -p ramvault-harness --test schedules                                # all, in a few seconds
@@ -59,13 +59,13 @@ The tests are in [`crates/ramvault-harness/tests/schedules`](../crates/ramvault-
 | `leave.rs` | This project: planned work took members that the array needed | `members_that_all_ask_at_once_leave_only_down_to_the_margin`, `no_partition_lets_leaves_pass_the_margin` |
 | `prefill.rs` | This project: a replacement cost a refill, and a partition that healed could cost the array | `a_handover_under_writes_takes_no_slot_down_and_decodes_nothing`, `a_partition_that_standbys_healed_and_three_crashes_lose_nothing` |
 | `majority_seal/` | This project: 4 to 7 losses, exits that the host only claims, replayed orders, and crashes during the recovery | `six_hidden_members_do_not_serve_the_old_writer_and_exit_when_they_return`, `an_orphan_is_rolled_back_lost_or_kept_by_its_holder_count`, `the_proposer_and_a_joiner_may_exit_in_any_phase` |
-| `retired_release.rs` | This project: the host takes over a retired build, which is [out of scope](threat-model.md#out-of-scope). Expected to fail. | `a_new_signer_ignores_a_forged_record_with_the_first_min_release` |
+| `retired_release.rs` | This project: the host takes over a retired build, which is out of scope. Expected to fail. | `a_new_signer_ignores_a_forged_record_with_the_first_min_release` |
 | `returned_host.rs` | This project: a host returns, and does not know that a standby has healed its slot | `a_returned_hosts_enclave_replaces_only_a_member_that_its_host_saw_exit` |
-| `repair_budget.rs` | This project: joiners under their host's [repair budget](supervisor.md#the-repair-budget) | `a_joiner_keeps_to_its_limit_and_refills_once_its_host_is_silent` |
+| `repair_budget.rs` | This project: joiners under their host's repair budget | `a_joiner_keeps_to_its_limit_and_refills_once_its_host_is_silent` |
 
 Several files have further variants of the listed tests.
 
-`migration/` runs the real [migration](volume.md#migration) on 4+1 arrays. It crashes or pauses one at every message, with signers and a second migration in between, and runs 300 random schedules (`RAMVAULT_MIGRATION_SEEDS`).
+`migration/` runs the real migration on 4+1 arrays. It crashes or pauses one at every message, with signers and a second migration in between, and runs 300 random schedules (`RAMVAULT_MIGRATION_SEEDS`).
 An online migration is crashed or paused at every 23rd message while five callers spend, and has 300 random schedules of its own.
 After every step it checks that a target ends its import only once the source has retired in its favor.
 

@@ -1,24 +1,10 @@
-# Chaos runs
+# The faults and checks of the test tools
 
-`ramvault chaos` starts a local cluster with a fault-injecting proxy on every link, runs a wallet workload while it
-injects seeded faults into the real processes, and checks every answer. It exits non-zero on any violation, and writes a
-timeline of faults, latency and redundancy to `chaos-report.html`.
-
-```sh
-ramvault chaos                                        # 2 home arrays and a cache array, 2,000 updates/s, 30 s
-ramvault chaos --seed 7 --faults kill,signer-fork --report timeline.svg
-ramvault chaos --arrays 64 --sectors 3000000 --fill --rate 20000 --seconds 1800
-```
-
-![The timeline of a run](chaos-timeline.svg)
-
-A seed fixes the operations and the faults with their targets. It does not fix the timing of processes; the simulator
-(`ramvault simulate`) is the tool that reproduces a run exactly. `--dir DIR` keeps the logs, `--history FILE` keeps every call
-and return as JSON lines, and `--json` prints the summary for scripts.
+Moved from the manual as they stood at `8f5e774b`, with the runs made until then.
 
 ## Faults
 
-Faults come in rounds. A round has at most one fault per [placement group](deployment.md#placement), may add a signer fault and frame faults, and ends when its
+Faults come in rounds. A round has at most one fault per placement group, may add a signer fault and frame faults, and ends when its
 arrays are healthy again. Every sixth round has only one of the last three faults, which leave a copy of every sector.
 No other fault takes more than 3 slots of an array down, so no sector may be lost. A fault of a shared enclave is one in each of its arrays. `--members-per-enclave 1` makes every array a group.
 
@@ -40,7 +26,7 @@ No other fault takes more than 3 slots of an array down, so no sector may be los
 | `home-loss` | a signer with `keep_volume_in_memory` takes over, 4 to 6 members of a home are killed, and `recover` follows. That signer must restore the home. Skipped above 262,144 sectors |
 | `hidden-members` | the signer and 4 to 6 members of the cache array are paused, `recover` replaces those members, and a second signer attaches and writes. The first then resumes, reaches only the old members, and gets operations |
 
-With `--backups`, every signer also runs the [backup loop](backup.md), with an increment every 100 ms, and a `restore` follows the second round and then every third.
+With `--backups`, every signer also runs the backup loop, with an increment every 100 ms, and a `restore` follows the second round and then every third.
 The signer is killed, `export` adds an increment, and 4 to 6 members of a home are killed, or hidden and later shown to clients again. After `recover`, `restore` first gets a copy of the backups
 from which the host has withheld the newest ones, and sometimes withheld or replayed another. Then it gets the whole ones, and must leave no sector lost.
 
@@ -105,7 +91,7 @@ ramvault chaos --operations drain,upgrade,domain-power-loss --arrays 1 --rate 30
 network, mount and PID namespaces, so it changes nothing on the machine and leaves no process behind.
 
 It starts 16 hosts in 8 failure domains. Each host has its own network namespace on a bridge, its own boot id and a 256 MiB tmpfs. Three operators each have a copy of the cluster directory.
-A round starts 2 to 4 commands, up to 4 faults of daemons and usually one fault of a domain, all within 6 s. A third of the commands get SIGKILL. A fault lasts up to 15 s. Commands use their default margins. The grace period is 2 s, so many faults start [standbys](healing.md).
+A round starts 2 to 4 commands, up to 4 faults of daemons and usually one fault of a domain, all within 6 s. A third of the commands get SIGKILL. A fault lasts up to 15 s. Commands use their default margins. The grace period is 2 s, so many faults start standbys.
 `--large-domains` starts 18 hosts in 6 domains instead, so each array has a domain with 3 members. `upgrade` and `move` then get `--margin 2`, and `assign-standbys` runs once after a round that leaves an array fewer standbys than destroyed slots.
 `--three-zones` starts 18 hosts in 3 domains, with arrays of 10+5. No command gets `--margin`, and no domain is destroyed.
 
@@ -147,16 +133,6 @@ Every sector is written first and read back last. `--dir`, which must be empty, 
 Commit `b7a330c` passes `--operations --seed 9402 --sectors 8192 --rate 200 --seconds 1800`, with 1,312 faults and 407,000 successful operations.
 A development build of 0.3.0 passes `--operations --large-domains --seed 9102 --sectors 8192 --rate 300 --seconds 600`, with 452 steps.
 
-## Checking a cluster whose faults come from outside
-
-```sh
-ramvault chaos --existing --overwrite --dir DIR --rate 20000 --seconds 300
-```
-
-This runs the same workload, checks and timeline against a running cluster, on any number of machines, and injects nothing.
-It first overwrites every sector, or the first `--sectors`. Stay within 3 slots down per array, and let the cluster recover
-within 90 s of the end, or the final read fails.
-
 ## Real-process tests
 
 `cargo test -p ramvault-cli --test cli hostile_host` runs a quick share of each schedule in about 2 minutes on 2 cores. Add
@@ -193,3 +169,127 @@ Commit `0b32366` ran a smaller size for 30 minutes, on 32 AMD EPYC vCPUs with a 
 | Frames | 80 million, of which 917,000 dropped, 437,000 delayed, 438,000 replayed, 400,000 reordered and 87,000 altered |
 | Updates | 6.36 million committed, which is 88% of those scheduled. The others were not sent, were refused, or had an unknown outcome |
 | Latency | p50 9.5 ms, p99 2.9 s |
+
+## What a seed draws
+
+| choice | values |
+|---|---|
+| level (`--level`) | one array; or a volume of 1 to 3 homes, with 2 to 6 lines |
+| fault limit (`--limit`) | `parity`: at most `loss_tolerance` slots of an array are down; `majority`: a majority stays up; `unlimited` |
+| geometry | 5 to 15 slots, with and without spares, including 10+3 homes beside a 7+6 cache array, with shards of 32 to 160 bytes; a few runs have 4 KiB shards, so that catch-up and resends span messages |
+| tuning | both refill modes, every margin of spares, small windows, tails and spare limits, short timeouts, every write routing |
+| protocol versions | some or all founders, and some signers, have only sessions of version 5. They run the current code, and lose the later messages and fields |
+| caps | each cap of the member, the writer and the volume, at its production value or small enough to reach |
+| workload | writes, batches, discards, reads, confirmations and `WaitStable`; on a volume also updates, conditional writes, transfers between accounts and `wait_erased` |
+| fault mix | a random subset of the faults below, with random weights. Some seeds spend all faults on competing ballots, or on competing signers |
+
+| target | faults |
+|---|---|
+| messages | drop, delay, replay and reorder, at rates per kind of message; one-way partitions; holding or dropping chosen kinds between chosen nodes |
+| clocks | a process's clock stops, or jumps forward |
+| members | kill, restart, a long outage, a request to leave, a clone for a live slot that only some nodes see, a replaced member kept running, a rolling upgrade with `min_release`, a joiner with a retired release |
+| losses | more than `loss_tolerance` members at once, up to one more than leaves a majority: crashed, declared dead, rebooted, or hidden with some signers and perhaps returned later. `recover` orders that reach some members, omit a member or are replayed |
+| memory | a flipped bit in a header or in a table, spare or provisional cell, also flipped back; a wrong shard with a valid tag; swapped cells; old or zeroed cells in tables and logs; a whole damaged table; one sector corrupted on any number of members |
+| signers | crash, fork, standbys (which must take over from a dead owner, and never from a live one), one array's writer cut off or kept from learning that it is fenced, false connection hints |
+
+## What is checked
+
+An oracle rebuilds each array's committed log by decoding and decrypting what the writers send. After every step it inspects the node that took the step.
+
+| invariant | check |
+|---|---|
+| agreement | One record per segment, with the promises and the accepts of a majority. No record rolls back a committed entry, lists a key twice or lists a retired release. |
+| membership | No record removes a live member without a swap, a `Join` or its own leave. An undamaged voter serves catch-up. |
+| majority seal | A new record with fewer promises than a read quorum raises `majority_segment` and changes only members. Each member that it removes is named by an unexpired order of that segment or, without spares, by a host that claims its exit. No member has protocol version 5. |
+| freshness | A read returns a committed value at least as new as the newest one at its submission. An entry is a whole prefix of its writer's open writes. A voter's table is as new as its `applied`. |
+| fencing | No command or operation succeeds that began after a successor attached. |
+| integrity | Every cell with a valid tag has exactly the bytes that the writer encoded. |
+| durability | Each sector's newest version stays decodable after the worst choice of further losses up to `loss_tolerance`. |
+| survival | After more losses, a version that the remaining voters could decode then stays decodable, and never reads as `Corrupt`. Every header stays readable, unless a node has protocol version 5. A volume refuses a sector only if its last write was undecodable, is no tombstone, and was not acknowledged by the same signer as a line or with `keep_volume_in_memory`. A signer of version 5 may fail to attach beside a lost line. An owner does not end while every array has a majority. |
+| erasure | No member of the newest record holds a shard that a version at or below `stable` replaces, buffers and damaged cells included. No candidate does below its own `applied`. |
+| bounds | At most one spare per sector, and at most `MAX_WINDOW` provisional writes. No timer spins. |
+| volume linearizability | Versions agree with real time across signers, a refused write never takes effect, batches are whole, nothing commits between a conditional write and its expected version, and the balances keep their sum. |
+| snapshot | A scan has each sector's last committed write below the snapshot's version, once, and an increment omits no change. It has no value that its signer has erased. In half of the volume runs, any subset of all old values is offered as a backup, and none may be restored over a newer one. |
+| progress | After the faults stop, every operation finishes, in 40% of the seeds first with up to `loss_tolerance` slots left dead. Those get standbys only while a member is at its spare limit, and in an array run only once every sector has been read. Each array then returns to full redundancy, with no spare, orphan or damage, within 30 virtual seconds. No call to a volume with a timeout above 1 s then times out, except a `wait_erased` behind a dead candidate's delayed `Prefill`. An array's read is refused only during a seal, and succeeds within 5 s. |
+| loss report | An array regains a majority, or too many of its slots are dead, vacant or report a blocked refill. No such refill finishes in its segment. After a writer has reported `Lost`, no majority votes, unless the host has claimed the death of a live member. |
+
+Faults count per sector: a slot that is dead, refilling, asked to leave or contested by a blank enclave, and a slot with a corrupt cell of that sector. One that a swap gives to a candidate does not count.
+A sector with corrupt cells may read as `Corrupt` once it has had more than `loss_tolerance` faults, and its versions sent by then are exempt from durability. Every array that keeps a majority must still return to rest, before any final outage. It gets `recover` only if it has spares, or a member died unseen. The final operations overwrite each lost sector, and are omitted only on a volume that also had corrupt cells, or lost a line that may lack its header. A run that exceeds its `--limit` fails.
+
+A sweep prints how often it reached each rare path: rollbacks, roll-forwards, adopted records, installs across segments, skips in catch-up and refill,
+answers from replaced members, majority seals, hidden members, refused orders, undecodable versions, every other counter of a member, and each cap. An unrestricted sweep of at least 5,000 seeds fails if one is zero.
+
+## The hosts
+
+`ramvault simulate --hosts` runs the production `Controller` and `HostAgent` with real members, on 4 to about 40 machines with placement groups of 4+1 to 10+5, which several volumes share. `cargo test` runs 1,000 seeds.
+The supervisor and the operator's commands are models, and each is tested on real processes instead.
+
+| | |
+|---|---|
+| faults | power cuts of machines and domains, isolated machines, isolated domains that then reboot, crashed and paused enclaves, stopped daemons, drains, restored files, cut and slow links between daemons, forged orders, and new layouts that reach only some hosts, also ones that add or erase a volume. No array has more slots down than it can lose |
+| safety | No record ends a live voter, unless an operator named it or gave its successor's host the slot. No domain exceeds its limit. An enclave serves one slot of one group, at an address that a layout gave it. No machine runs more than 4, which the supervisor's model enforces |
+| progress | While some machines stay off, every slot that a standby can take gets a voter. Once they return, each slot runs only on its own host, unless full domains refuse as many slots as the array can lose, every array has its last write, and no member of an erased volume runs |
+
+## Scripted schedules
+
+`ramvault_harness::simulator::Cluster` is the same cluster under a script's control, with the same oracle. `RAMVAULT_TRACE=1` prints its steps.
+
+```rust
+let mut cluster = Cluster::new(ClusterConfig::new(10, 3));
+let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+let isolation = cluster.isolate(&members[..3]);
+cluster.write(writer, 0, 42);
+members[3..6].iter().for_each(|&member| cluster.kill(member));
+cluster.remove_rule(isolation);
+assert_eq!(cluster.read(writer, 0), ReadValue::Written(42));
+```
+
+| tests in `crates/ramvault-harness/tests` | content |
+|---|---|
+| `simulator/fault_latency.rs` | the longest call while members fail under load |
+| `simulator/join_seal.rs` | the seals and resends that the joins of one failure cause |
+| `simulator/host_inputs.rs` | memory contents and clock jumps that the sweep does not draw |
+| `simulator/latency.rs` | attach, joins and reads at round trips of 20 to 200 ms |
+| `simulator/limits.rs`, `scrub.rs`, `spares.rs` | the caps that a sweep cannot overflow, the scrub's coverage, and which shards a writer sends |
+| `simulator/rare_schedules.rs` | schedules that need more coincidences than random search usually draws |
+| `simulator/regressions.rs` | each bug that a sweep found |
+| `schedules/` | published attacks and bugs of other systems |
+
+## Fuzzing
+
+```sh
+cargo install --locked cargo-fuzz
+cargo +nightly fuzz run member -- -max_total_time=600 -dict=fuzz/integers.dict
+```
+
+For release 0.1.0, each target but `session` and `backup` ran for 10 minutes with AddressSanitizer and overflow checks, and found nothing. The table has those runs.
+At `1cc7a77` each ran for 2 more minutes, with the same result.
+
+| target | runs | input | checks, besides panics and hangs |
+|---|---|---|---|
+| `frame` | 7.1 million | a byte stream in any segmentation | the same frames as an unsegmented split; the read buffer is wiped |
+| `handshake` | 1.4 million | modified `Hello`, `Welcome` and `Sealed` frames | none authenticates another key or opens; the intact frame still works |
+| `session` | only its seeded test | any records from a client, an enclave or a stranger, while members end and start | a message counts only for a key that the session's proof permits |
+| `message` | 22 million | any bytes | a decoded message survives a round trip |
+| `backup` | only its seeded test | any bytes, as a backup's manifest, signed or not, and as a part | an altered or truncated manifest is refused; a parsed value survives a round trip |
+| `member` | 0.7 million | made-up and modified messages in a running (4, 1) array with a writer | |
+
+## Check a release
+
+```sh
+scripts/check-upgrade                      # every check below, side by side
+scripts/check-upgrade check_hosts_first
+```
+
+It builds each released commit from the git history, once, into `target/commits`. After a release, add its commit to `RELEASED_COMMITS` in the script. It needs root for its private namespaces.
+
+| check | steps |
+|---|---|
+| `check_hosts_first`, `check_enclaves_first` | 7 hosts of 0.3.0 upgrade under the old signer's verified load. Both signers must then read the same bytes from every sector. Under the new signer follow `rotate-key`, `restart-host`, a dead host and the loss of 6 cache members |
+| `check_new_operator`, `check_old_operator` | One release's command upgrades the enclaves under the other's host and signer |
+| `check_unreported_damage` | The same cells of 3 members are corrupt when the upgrade starts |
+| `check_move_of_hung_member` | A member hangs across the upgrade of its daemon, and moves |
+| `check_release_1`, `check_release_2`, `check_release_2_without_cache` | A volume of 0.1.0 or 0.2.0 passes through 0.3.0, with a migration where it needs one. Before that step, the new commands and daemon must refuse it and end no member. Every sector is compared |
+| `check_lost_home_without_cache` | The readable sectors of a volume that `migrate` refuses are copied |
+
+A check fails on any error or wrong answer, and if `down` fails or leaves an enclave.
