@@ -8,7 +8,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Trace;
 
-const HOT_SECTOR_PERCENT: u64 = 1;
+/// One of this many consecutive sectors is hot.
+const HOT_BLOCK_LENGTH: u64 = 100;
 const HOT_REQUEST_PROBABILITY: f64 = 0.9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +48,7 @@ pub struct Request {
 /// How a synthetic workload selects sectors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Distribution {
-    /// 90% of requests on the first 1% of the sectors.
+    /// 90% of requests on 1% of the sectors, which are scattered over the range and the same for every seed.
     #[default]
     Hot,
     Uniform,
@@ -157,12 +158,26 @@ impl Workload {
 }
 
 fn select_hot_sector(random: &mut ChaCha8Rng, sector_count: u64) -> u64 {
-    let hot_count = (sector_count * HOT_SECTOR_PERCENT).div_ceil(100);
-    if hot_count == sector_count || random.random_bool(HOT_REQUEST_PROBABILITY) {
-        random.random_range(0..hot_count)
-    } else {
-        random.random_range(hot_count..sector_count)
+    if sector_count == 1 || random.random_bool(HOT_REQUEST_PROBABILITY) {
+        return find_hot_sector(
+            random.random_range(0..sector_count.div_ceil(HOT_BLOCK_LENGTH)),
+            sector_count,
+        );
     }
+    loop {
+        let sector = random.random_range(0..sector_count);
+        if sector != find_hot_sector(sector / HOT_BLOCK_LENGTH, sector_count) {
+            return sector;
+        }
+    }
+}
+
+/// The offset varies by block, so that no stride favors some homes. A contiguous hot set would be loaded early by the
+/// signer's background load, and so hide a cold start's latency.
+fn find_hot_sector(block: u64, sector_count: u64) -> u64 {
+    let first_sector = block * HOT_BLOCK_LENGTH;
+    let hash = block.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    first_sector + hash % HOT_BLOCK_LENGTH.min(sector_count - first_sector)
 }
 
 #[cfg(test)]
@@ -195,13 +210,15 @@ mod tests {
     }
 
     #[test]
-    fn hot_distribution_puts_90_percent_on_1_percent() {
+    fn hot_distribution_puts_90_percent_on_a_scattered_1_percent() {
         let workload = create_workload(Distribution::Hot, 100_000);
-        let sectors: Vec<_> = workload.create_schedule(0, 1).map(|row| row.1.sector).collect();
-        let hot_fraction =
-            sectors.iter().filter(|&&sector| sector < 1000).count() as f64 / sectors.len() as f64;
+        let mut counts = vec![0; 100_000];
+        workload.create_schedule(0, 1).for_each(|row| counts[row.1.sector as usize] += 1);
+        let hot_sectors = Vec::from_iter((0..counts.len()).filter(|&sector| counts[sector] >= 30));
+        let hot_fraction = f64::from(hot_sectors.iter().map(|&sector| counts[sector]).sum::<u32>())
+            / f64::from(counts.iter().sum::<u32>());
         assert!((0.895..0.905).contains(&hot_fraction), "hot fraction {hot_fraction}");
-        assert!(sectors.iter().all(|&sector| sector < 100_000));
+        assert!(hot_sectors.iter().map(|sector| sector / 100).eq(0..1000), "expected one in each block");
     }
 
     #[test]

@@ -63,7 +63,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     pub(super) history: Option<PathBuf>,
 
-    /// How sectors are selected; hot puts 90% of the operations on 1% of them
+    /// How sectors are selected; hot puts 90% of the operations on a scattered 1% of them
     #[arg(long, default_value = "hot", ignore_case = true,
           value_parser = PossibleValuesParser::new(["hot", "uniform", "sequential"]).try_map(|name| name.parse::<Distribution>()))]
     distribution: Distribution,
