@@ -11,7 +11,7 @@ use ramvault_protocol::Genesis;
 
 const CHECKSUM_BYTES: usize = 8;
 
-/// The founders, followed by a client.
+/// The initial members, followed by a client.
 static ARRAY: LazyLock<(Genesis, Vec<LocalNode>)> = LazyLock::new(|| {
     let keys = TestKeys::generate();
     let (genesis, mut nodes) = keys.create_array();

@@ -5,8 +5,8 @@ use ramvault_protocol::{Genesis, Identity, NodeKey, Release, Slot};
 
 use crate::{BootKey, CredentialKey, Evidence, LocalNode, Measurement, PlatformKey, ReleaseKey};
 
-/// The release of the founders that [`TestKeys::create_array`] returns.
-pub const FOUNDER_RELEASE: Release = 1;
+/// The release of the initial members that [`TestKeys::create_array`] returns.
+pub const INITIAL_RELEASE: Release = 1;
 
 /// All signing keys of one deployment.
 pub struct TestKeys {
@@ -41,26 +41,35 @@ impl TestKeys {
         LocalNode::member(boot_key, slot, evidence)
     }
 
-    /// Returns a record 0 that trusts these keys and lists `founder_keys`.
-    pub fn create_genesis(&self, geometry: Geometry, sector_count: u32, founder_keys: &[NodeKey]) -> Genesis {
+    /// Returns a record 0 that trusts these keys and lists `initial_member_keys`.
+    pub fn create_genesis(
+        &self,
+        geometry: Geometry,
+        sector_count: u32,
+        initial_member_keys: &[NodeKey],
+    ) -> Genesis {
         Genesis {
             geometry,
             sector_count,
             platform_key: self.platform_key.get_public_key(),
             release_key: self.release_key.get_public_key(),
             credential_key: self.credential_key.get_public_key(),
-            min_release: FOUNDER_RELEASE,
-            founders: founder_keys.iter().map(|&key| Identity { key, release: FOUNDER_RELEASE }).collect(),
+            min_release: INITIAL_RELEASE,
+            founders: initial_member_keys
+                .iter()
+                .map(|&key| Identity { key, release: INITIAL_RELEASE })
+                .collect(),
             import_source: None,
         }
     }
 
-    /// Returns a (4, 1) array and its founders.
+    /// Returns a (4, 1) array and its initial members.
     pub fn create_array(&self) -> (Genesis, Vec<LocalNode>) {
         let geometry = Geometry::new(4, 1, 32).expect("(4, 1, 32) is a valid geometry");
-        let founders: Vec<_> = (0..5).map(|slot| self.create_member(Slot(slot), FOUNDER_RELEASE)).collect();
-        let founder_keys: Vec<_> = founders.iter().map(LocalNode::get_key).collect();
-        (self.create_genesis(geometry, 64, &founder_keys), founders)
+        let initial_members: Vec<_> =
+            (0..5).map(|slot| self.create_member(Slot(slot), INITIAL_RELEASE)).collect();
+        let initial_member_keys: Vec<_> = initial_members.iter().map(LocalNode::get_key).collect();
+        (self.create_genesis(geometry, 64, &initial_member_keys), initial_members)
     }
 }
 

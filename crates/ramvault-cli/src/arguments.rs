@@ -86,7 +86,7 @@ impl AttachArguments {
                 "no host answers ({}), so a signer may be connected; pass --force to attach anyway",
                 errors[0]
             );
-            let obstacle = match status.is_signer_connected() {
+            let refusal_reason = match status.is_signer_connected() {
                 true => SIGNER_CONNECTED,
                 false if status.can_rule_out_signer() => return Ok(()),
                 false => {
@@ -94,7 +94,7 @@ impl AttachArguments {
                      off; pass --force to attach anyway"
                 }
             };
-            ensure!(start.elapsed() < DISCONNECT_TIMEOUT, obstacle);
+            ensure!(start.elapsed() < DISCONNECT_TIMEOUT, refusal_reason);
             std::thread::sleep(Duration::from_millis(20));
         }
     }

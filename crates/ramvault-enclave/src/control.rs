@@ -8,6 +8,7 @@
 mod client;
 mod connection;
 pub(crate) mod join_gate;
+mod leave_condition;
 mod publication;
 pub(crate) mod server;
 
@@ -23,6 +24,7 @@ use ramvault_transport::{Address, TransportStatus};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{ControlClient, ControlError};
+pub use self::leave_condition::LeaveCondition;
 pub use self::publication::{create_array_socket_prefix, create_digest_socket_name};
 pub use self::server::get_peer_credentials;
 pub use ramvault_protocol::{PeerAnswer, PeerView};
@@ -96,7 +98,7 @@ impl From<MemberRequest> for Request {
 /// A request for one member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MemberRequest {
-    /// Makes the member a founder or a joiner of one array, once in its life. It requires [`Request::Listen`].
+    /// Makes the member an initial member or a joiner of one array, once in its life. It requires [`Request::Listen`].
     Assign(Box<Assignment>),
     /// Tells the member where a slot has moved.
     SetAddress { slot: Slot, address: Address },
@@ -104,9 +106,8 @@ pub enum MemberRequest {
     GetStatus,
     /// Makes the member propose a record with a higher `min_release`. The status shows the outcome.
     RaiseMinRelease(MinReleaseOrder),
-    /// Asks the member to wipe itself and end, if the array can then lose the slots `companions` and
-    /// `margin` more members. The request expires after 3 s. The status shows a refusal.
-    Leave { margin: u8, companions: SlotSet },
+    /// Asks the member to wipe itself and end. The request expires after 3 s. The status shows a refusal.
+    Leave(LeaveCondition),
     /// Like `Leave`, but the member stays until a successor is ready to take its slot.
     HandOver { margin: u8 },
     /// Extends [`Assignment::dead_members`] and [`Assignment::exited_members`].

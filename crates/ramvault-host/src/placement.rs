@@ -19,7 +19,7 @@ pub(crate) use standbys::{StandbyDemand, place_standbys};
 
 /// A host and what it can still take.
 #[derive(Clone, Debug)]
-pub(crate) struct Candidate {
+pub(crate) struct CandidateHost {
     pub name: String,
     pub domain: String,
     pub free_bytes: u64,
@@ -30,7 +30,7 @@ pub(crate) struct Candidate {
     pub enclave_limit: Option<usize>,
 }
 
-impl Candidate {
+impl CandidateHost {
     fn check_capacity(&self, enclave_bytes: u64) -> Result<(), PlacementError> {
         let Self { free_bytes, enclave_count, .. } = *self;
         if self.is_at_enclave_limit() {
@@ -105,7 +105,7 @@ pub(crate) enum PlacementError {
 
 #[derive(Clone)]
 pub(crate) struct Planner {
-    pub candidates: Vec<Candidate>,
+    pub candidates: Vec<CandidateHost>,
     /// The most members of one array in one domain.
     pub domain_limit: usize,
 }
@@ -194,10 +194,10 @@ pub(crate) fn merge_siblings(arrays: impl IntoIterator<Item = Vec<Location>>) ->
     merged.into_values().flatten().collect()
 }
 
-fn count_on_host(locations: &[Location], host: &Candidate) -> usize {
+fn count_on_host(locations: &[Location], host: &CandidateHost) -> usize {
     locations.iter().filter(|other| other.host == host.name).count()
 }
 
-fn count_in_domain(locations: &[Location], host: &Candidate) -> usize {
+fn count_in_domain(locations: &[Location], host: &CandidateHost) -> usize {
     locations.iter().filter(|other| other.domain == host.domain).count()
 }

@@ -27,13 +27,14 @@ const PORT_LIFETIME: Duration = Duration::from_secs(30);
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Tells the intended listener from another one at its address, such as the prober's own at a loopback address.
-type Greeting = [u8; 16];
+type ProbeToken = [u8; 16];
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Probe {
     pub address: SocketAddr,
     /// What the listener must send. An enclave sends nothing.
-    pub greeting: Option<Greeting>,
+    #[serde(rename = "greeting")]
+    pub probe_token: Option<ProbeToken>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -43,7 +44,8 @@ pub(crate) enum ProbeFailure {
     #[error("{0}")]
     Refused(String),
     #[error("another program answers there")]
-    WrongGreeting,
+    #[serde(rename = "WrongGreeting")]
+    WrongProbeToken,
 }
 
 /// Runs all probes at once. It fails as a whole if this machine cannot create the sockets.
@@ -76,7 +78,7 @@ pub(crate) fn run_probes(probes: &[Probe], timeout: Duration) -> Result<Vec<Resu
 
 /// Probes enclaves' ports. A probe that this machine cannot run, as without free descriptors, has failed.
 pub(crate) fn probe_members(addresses: &[SocketAddr]) -> Vec<Result<(), ProbeFailure>> {
-    let probes = Vec::from_iter(addresses.iter().map(|&address| Probe { address, greeting: None }));
+    let probes = Vec::from_iter(addresses.iter().map(|&address| Probe { address, probe_token: None }));
     let run_chunk = |probes: &[Probe]| {
         run_probes(probes, PROBE_TIMEOUT).unwrap_or_else(|error| {
             let error = format!("{error:#}");
@@ -99,16 +101,16 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 async fn run_probe(socket: TcpSocket, probe: Probe) -> Result<(), ProbeFailure> {
     let convert_error = |error: io::Error| ProbeFailure::Refused(error.to_string());
     let mut stream = socket.connect(probe.address).await.map_err(convert_error)?;
-    let Some(expected) = probe.greeting else { return Ok(()) };
-    let mut actual = Greeting::default();
+    let Some(expected) = probe.probe_token else { return Ok(()) };
+    let mut actual = ProbeToken::default();
     tokio::io::AsyncReadExt::read_exact(&mut stream, &mut actual).await.map_err(convert_error)?;
-    if actual == expected { Ok(()) } else { Err(ProbeFailure::WrongGreeting) }
+    if actual == expected { Ok(()) } else { Err(ProbeFailure::WrongProbeToken) }
 }
 
 /// Listens where enclaves will, until it is dropped or `PORT_LIFETIME` has passed.
 pub(crate) struct ProbePorts {
     pub addresses: Vec<SocketAddr>,
-    pub greeting: Greeting,
+    pub probe_token: ProbeToken,
     is_stopping: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
 }
@@ -126,22 +128,24 @@ impl ProbePorts {
         let listeners =
             reservations.map(|reservation| bind_listener(reservation?)).collect::<Result<Vec<_>>>()?;
         let addresses = listeners.iter().map(|(_, reservation)| reservation.address()).collect();
-        let (greeting, is_stopping) =
+        let (probe_token, is_stopping) =
             (ramvault_channel::generate_random_bytes(), Arc::<AtomicBool>::default());
         let (deadline, should_stop) = (Instant::now() + PORT_LIFETIME, is_stopping.clone());
-        let send_greetings = move || {
+        let send_probe_tokens = move || {
             while !should_stop.load(Ordering::Relaxed) && Instant::now() < deadline {
                 let streams = listeners.iter().filter_map(|(listener, _)| listener.accept().ok());
-                if streams.map(|(mut stream, _)| stream.write_all(&Greeting::from(greeting))).count() == 0 {
+                if streams.map(|(mut stream, _)| stream.write_all(&ProbeToken::from(probe_token))).count()
+                    == 0
+                {
                     thread::sleep(ACCEPT_INTERVAL);
                 }
             }
         };
         Ok(Self {
             addresses,
-            greeting,
+            probe_token,
             is_stopping,
-            thread: Some(thread::Builder::new().spawn(send_greetings)?),
+            thread: Some(thread::Builder::new().spawn(send_probe_tokens)?),
         })
     }
 }
@@ -166,13 +170,13 @@ mod tests {
         let address = open.address();
         let ports = ProbePorts::open([Ok(open)].into_iter()).unwrap();
         let probes = [
-            Probe { address, greeting: Some(ports.greeting) },
-            Probe { address, greeting: None },
-            Probe { address, greeting: Some([0; 16]) },
-            Probe { address: closed.address(), greeting: None },
+            Probe { address, probe_token: Some(ports.probe_token) },
+            Probe { address, probe_token: None },
+            Probe { address, probe_token: Some([0; 16]) },
+            Probe { address: closed.address(), probe_token: None },
         ];
         let results = run_probes(&probes, TIMEOUT).unwrap();
-        assert_eq!(results[..3], [Ok(()), Ok(()), Err(ProbeFailure::WrongGreeting)]);
+        assert_eq!(results[..3], [Ok(()), Ok(()), Err(ProbeFailure::WrongProbeToken)]);
         assert!(matches!(results[3], Err(ProbeFailure::Refused(_))));
         drop(ports);
         TcpListener::bind(address).unwrap();
@@ -180,7 +184,8 @@ mod tests {
 
     #[test]
     fn too_many_probes_are_refused() {
-        let probes = vec![Probe { address: ([127, 0, 0, 1], 1).into(), greeting: None }; MAX_PROBE_COUNT + 1];
+        let probes =
+            vec![Probe { address: ([127, 0, 0, 1], 1).into(), probe_token: None }; MAX_PROBE_COUNT + 1];
         assert!(run_probes(&probes, TIMEOUT).unwrap_err().to_string().contains("limit of 4096"));
     }
 }

@@ -33,7 +33,7 @@ struct Array {
 impl Array {
     /// Returns a voter with an owner, and with every sector written.
     fn create(geometry: Geometry, sector_count: u32) -> Self {
-        let founders =
+        let initial_members =
             (0..geometry.slot_count() as u8).map(|slot| Identity { key: NodeKey([slot; 32]), release: 1 });
         let genesis = Genesis {
             geometry,
@@ -42,7 +42,7 @@ impl Array {
             release_key: [2; 32],
             credential_key: [3; 32],
             min_release: 1,
-            founders: founders.collect(),
+            founders: initial_members.collect(),
             import_source: None,
         };
         // As in an enclave, whose table has huge pages.

@@ -20,7 +20,8 @@ pub struct TransportCounters {
     /// Frames of a session that failed their authentication.
     pub tampered_count: u64,
     /// Invalid frames before a session, which anyone who can connect is able to send.
-    pub junk_count: u64,
+    #[serde(rename = "junk_count")]
+    pub unauthenticated_frame_count: u64,
     /// Frames that were already received, or below the replay window.
     pub replayed_count: u64,
     /// Oversized frames of a session, and authentic frames that did not decode.
@@ -82,7 +83,7 @@ impl std::ops::Add for TransportCounters {
             ($($field:ident)*) => { Self { $($field: self.$field + other.$field),* } };
         }
         add_fields! {
-            dial_count handshake_count verification_count refusal_count tampered_count junk_count replayed_count
+            dial_count handshake_count verification_count refusal_count tampered_count unauthenticated_frame_count replayed_count
             malformed_count dropped_count unroutable_count sent_message_count received_message_count sent_bytes
             received_bytes write_call_count read_call_count
         }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
-use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
+use ramvault_channel::testing::{INITIAL_RELEASE, TestKeys};
 use ramvault_channel::{BootKey, generate_random_bytes};
 use ramvault_protocol::{Member, MemberConfig, MemberSetup, Slot, Timestamp};
 use ramvault_transport::{EndpointEvent, EndpointId, EndpointSetup, Listener, MemberEndpoint, Transport};
@@ -61,18 +61,18 @@ impl TestVolume {
         let slot_count = Geometry::STANDARD.slot_count();
         reserve_descriptors(2 * slot_count * (slot_count + 1)).expect("descriptors for two full meshes");
         let keys = TestKeys::generate();
-        let create_founder = |_| {
+        let create_initial_member = |_| {
             let key = BootKey::generate();
-            let evidence = keys.create_evidence(key.get_public_key(), FOUNDER_RELEASE);
+            let evidence = keys.create_evidence(key.get_public_key(), INITIAL_RELEASE);
             (key, evidence)
         };
-        let create_founders = || (0..slot_count).map(create_founder).collect::<Vec<_>>();
-        let (home, cache) = (create_founders(), create_founders());
+        let create_initial_members = || (0..slot_count).map(create_initial_member).collect::<Vec<_>>();
+        let (home, cache) = (create_initial_members(), create_initial_members());
         let credential = create_credential(&VolumeSpec {
             capacity,
             platform_key: keys.platform_key.get_public_key(),
             release_key: keys.release_key.get_public_key(),
-            min_release: FOUNDER_RELEASE,
+            min_release: INITIAL_RELEASE,
             homes: vec![create_array_spec(Geometry::STANDARD, &home)],
             cache: create_array_spec(Geometry::CACHE, &cache),
             cache_line_count: DEFAULT_CACHE_LINE_COUNT,
@@ -80,9 +80,9 @@ impl TestVolume {
         let credential = credential.expect("a valid capacity");
         let mut enclaves = Vec::from_iter((0..slot_count).map(|_| TestEnclave::new(&keys)));
         let addresses = Vec::from_iter(enclaves.iter().map(|enclave| enclave.address.clone()));
-        for (genesis, founders) in credential.iter_arrays().zip([home, cache]) {
-            for ((slot, founder), enclave) in (0..).map(Slot).zip(founders).zip(&mut enclaves) {
-                enclave.add_member(genesis, slot, founder, &addresses);
+        for (genesis, initial_members) in credential.iter_arrays().zip([home, cache]) {
+            for ((slot, initial_member), enclave) in (0..).map(Slot).zip(initial_members).zip(&mut enclaves) {
+                enclave.add_member(genesis, slot, initial_member, &addresses);
             }
         }
         let addresses = Addresses { homes: vec![addresses.clone()], cache: addresses };
@@ -129,7 +129,7 @@ impl TestEnclave {
     fn new(keys: &TestKeys) -> Self {
         let (poll, key) = (Poll::new().expect("an epoll instance"), BootKey::generate());
         let registry = Arc::new(poll.registry().try_clone().expect("a descriptor"));
-        let evidence = keys.create_evidence(key.get_public_key(), FOUNDER_RELEASE);
+        let evidence = keys.create_evidence(key.get_public_key(), INITIAL_RELEASE);
         let listener = Listener::bind(&Address::Tcp(([127, 0, 0, 1], 0).into())).expect("a loopback port");
         let (address, mut transport) =
             (listener.get_address().clone(), Transport::for_enclave(registry, key.into()));
@@ -163,8 +163,10 @@ impl TestEnclave {
                 evidence: Some(evidence),
             }),
         });
-        self.members
-            .push((id.expect("a new array"), Member::new(setup, Timestamp::ZERO).expect("a founder")));
+        self.members.push((
+            id.expect("a new array"),
+            Member::new(setup, Timestamp::ZERO).expect("an initial member"),
+        ));
     }
 
     fn get_deadline(&self) -> Option<Timestamp> {
@@ -197,9 +199,10 @@ impl TestEnclave {
     }
 }
 
-fn create_array_spec(geometry: Geometry, founders: &[(BootKey, Evidence)]) -> ArraySpec {
-    let founders = founders.iter().map(|(key, evidence)| (key.get_public_key(), evidence.clone()));
-    ArraySpec { geometry, founders: founders.collect() }
+fn create_array_spec(geometry: Geometry, initial_members: &[(BootKey, Evidence)]) -> ArraySpec {
+    let initial_members =
+        initial_members.iter().map(|(key, evidence)| (key.get_public_key(), evidence.clone()));
+    ArraySpec { geometry, founders: initial_members.collect() }
 }
 
 /// `poll` reports which enclave's own `Poll` has events, by its index.

@@ -189,8 +189,8 @@ fn accepts_the_recorded_hellos_of_protocol_version_1() {
         release_key: ReleaseKey::from_bytes([2; 32]),
         credential_key: CredentialKey::from_bytes([3; 32]),
     };
-    let founder_keys = [0, 1, 2, 3, 4].map(|index| NodeKey([index; 32]));
-    let genesis = keys.create_genesis(Geometry::new(4, 1, 32).unwrap(), 64, &founder_keys);
+    let initial_member_keys = [0, 1, 2, 3, 4].map(|index| NodeKey([index; 32]));
+    let genesis = keys.create_genesis(Geometry::new(4, 1, 32).unwrap(), 64, &initial_member_keys);
     // The handshake is the same in every protocol version, and the recorded hellos offer version 1.
     let listener = keys.create_member(Slot(0), 1).with_versions(VersionRange { min: 1, max: 1 });
     let mut policy = ArrayPolicy::new(&genesis);

@@ -50,11 +50,13 @@ fn concurrent_create() {
 fn an_interrupted_create_does_not_block_the_next() {
     let deployment = TestDeployment::start(&DOMAINS[..5], "");
     let copy = copy_directory(deployment.directory.path());
-    // Without this key, the command starts its founders, but cannot finish before it is killed.
+    // Without this key, the command starts its initial members, but cannot finish before it is killed.
     std::fs::remove_file(copy.path().join("keys/platform.pub")).unwrap();
     let mut process = create_command("create", copy.path()).args(SMALL_VOLUME).spawn().unwrap();
-    let has_founders = || !deployment.hosts[0].directory().find_enclaves("h0").unwrap().is_empty();
-    wait_until("it has started founders", || has_founders() || process.try_wait().unwrap().is_some());
+    let has_initial_members = || !deployment.hosts[0].directory().find_enclaves("h0").unwrap().is_empty();
+    wait_until("it has started initial members", || {
+        has_initial_members() || process.try_wait().unwrap().is_some()
+    });
     process.kill().unwrap();
     process.wait().unwrap();
     wait_until("the claim has expired", || {

@@ -106,7 +106,7 @@ fn a_dead_host_is_replaced_and_starts_nothing_when_it_returns() {
 
     hosts[0].start();
     wait_until("the returned host runs no enclave", || hosts[0].count_enclaves() == 0);
-    // With three founders down, a commit needs the moved members, whose addresses the signer was never given.
+    // With three initial members down, a commit needs the moved members, whose addresses the signer was never given.
     assert!(!get_host_pids(&cluster, "h1").is_empty());
     hosts[1].kill();
     load.verify_with(|| cluster.attach());

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crate::support::enclave::{Array, CONTROL_TIMEOUT, Enclave, read_process_number};
 use crate::support::{ENCLAVE, Signal, send_signal, wait_with_timeout};
-use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
+use ramvault_channel::testing::{INITIAL_RELEASE, TestKeys};
 use ramvault_channel::{Measurement, Refusal};
 use ramvault_codec::Geometry;
 use ramvault_enclave::control::{
@@ -136,7 +136,7 @@ fn refuses_orders_from_another_release_key_and_unknown_slots() {
         enclave.expect_refusal(request),
         RequestError::SlotOutOfRange { slot: Slot(5), slot_count: 5 }
     );
-    assert_eq!(enclave.get_status().member.record.min_release, FOUNDER_RELEASE);
+    assert_eq!(enclave.get_status().member.record.min_release, INITIAL_RELEASE);
 }
 
 #[test]

@@ -179,5 +179,5 @@ fn the_threads_that_back_a_large_table_leave_no_arena() {
         read_status(0, "Threads:") == read_status(1, "Threads:")
     });
     let extra_kilobytes = read_status(0, "VmSize:").saturating_sub(read_status(1, "VmSize:"));
-    assert!(extra_kilobytes < 48 << 10, "the joiner maps {extra_kilobytes} kB more than a founder");
+    assert!(extra_kilobytes < 48 << 10, "the joiner maps {extra_kilobytes} kB more than an initial member");
 }

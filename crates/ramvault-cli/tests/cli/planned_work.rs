@@ -125,8 +125,10 @@ fn resume_failed_upgrade(layout_arguments: &[&str]) {
     std::fs::remove_dir(&state_path).unwrap();
     wait_until("the array has refused, and the host has saved the layout", || {
         let member = &cluster.get_status().arrays[0].members[0];
-        let obstacle = member.pending_leave.as_ref().and_then(|leave| leave.obstacle.as_ref());
-        member.is_voter() && obstacle.is_some_and(|obstacle| obstacle.contains("12")) && state_path.exists()
+        let refusal_reason = member.pending_leave.as_ref().and_then(|leave| leave.refusal_reason.as_ref());
+        member.is_voter()
+            && refusal_reason.is_some_and(|refusal_reason| refusal_reason.contains("12"))
+            && state_path.exists()
     });
     assert_eq!(cluster.get_pid(0, 0), pid);
 
@@ -662,19 +664,20 @@ fn a_host_that_keeps_an_unnamed_voter_asks_for_the_upgrade_again() {
     hosts[0].kill_daemon();
     hosts[0].start();
     cluster.wait_until_healthy();
-    let get_obstacle = || cluster.get_status().arrays[0].members[0].pending_leave.clone()?.obstacle;
+    let get_refusal_reason =
+        || cluster.get_status().arrays[0].members[0].pending_leave.clone()?.refusal_reason;
     begin_upgrade(&cluster, &sign_second_release(&cluster, Path::new(ENCLAVE)), |index| {
         if index == 0 {
             // As after an older command, the layout does not name the occupancy that votes.
             cluster.kill_slots(&[0]);
             cluster.wait_until_healthy();
         } else if index == 1 {
-            let mut obstacle = String::new();
+            let mut refusal_reason = String::new();
             wait_until("the host keeps the voter", || {
-                obstacle = get_obstacle().unwrap_or_default();
-                obstacle.contains("no command has named it")
+                refusal_reason = get_refusal_reason().unwrap_or_default();
+                refusal_reason.contains("no command has named it")
             });
-            assert!(obstacle.contains("run `upgrade` again"), "{obstacle}");
+            assert!(refusal_reason.contains("run `upgrade` again"), "{refusal_reason}");
         }
     });
 }

@@ -8,7 +8,7 @@ use ramvault_protocol::{
 };
 use ramvault_transport::{EndpointEvent, EndpointMut};
 
-use crate::control::{EnclaveStatus, MemberRequest, MemoryLock, RequestError, Response};
+use crate::control::{EnclaveStatus, LeaveCondition, MemberRequest, MemoryLock, RequestError, Response};
 
 /// The parts of an assignment that a running member needs.
 pub(crate) struct MemberProfile {
@@ -161,7 +161,10 @@ impl LaneMember {
                 }
                 member.request_min_release(now, min_release);
             }
-            MemberRequest::Leave { margin, companions } => member.request_leave(now, margin, companions),
+            MemberRequest::Leave(LeaveCondition::Margin { margin, co_leaving_slots }) => {
+                member.request_leave(now, margin, co_leaving_slots)
+            }
+            MemberRequest::Leave(LeaveCondition::NotVoter) => member.request_cancellation(now),
             MemberRequest::HandOver { margin } => member.request_handover(now, margin),
             MemberRequest::SetDeadMembers { keys, exited_keys, prefill } => {
                 self.service.set_exited_members(exited_keys);

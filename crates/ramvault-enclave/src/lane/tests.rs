@@ -1,7 +1,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use ramvault_channel::BootKey;
-use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
+use ramvault_channel::testing::{INITIAL_RELEASE, TestKeys};
 use ramvault_codec::Geometry;
 use ramvault_protocol::{JoinPolicy, Member, MemberConfig, MemberSetup, Service, Slot};
 use ramvault_transport::MemberEndpoint;
@@ -39,7 +39,7 @@ fn start_lane(keys: &TestKeys) -> (LaneHandle, NoticeReceiver) {
     let context = Arc::new(LaneContext { origin: Instant::now(), join_gate, notices });
     let lane = LaneHandle::start(context, |registry| {
         let key = BootKey::generate();
-        let evidence = keys.create_evidence(key.get_public_key(), FOUNDER_RELEASE);
+        let evidence = keys.create_evidence(key.get_public_key(), INITIAL_RELEASE);
         let mut transport = Transport::for_enclave(registry, Arc::new(key));
         transport.set_evidence(evidence);
         transport
@@ -47,12 +47,13 @@ fn start_lane(keys: &TestKeys) -> (LaneHandle, NoticeReceiver) {
     (lane.unwrap(), receiver)
 }
 
-/// Adds a founder that scrubs every millisecond, and whose peers run nowhere.
-fn add_founder(lane: &LaneHandle, keys: &TestKeys) -> (NodeKey, Arc<TableMonitor>) {
+/// Adds an initial member that scrubs every millisecond, and whose peers run nowhere.
+fn add_initial_member(lane: &LaneHandle, keys: &TestKeys) -> (NodeKey, Arc<TableMonitor>) {
     let (secret_key, slot, monitor) = (BootKey::generate(), Slot(0), Arc::<TableMonitor>::default());
     let key = secret_key.get_public_key();
-    let founder_keys = Vec::from_iter([key].into_iter().chain((1..5).map(|index| NodeKey([index; 32]))));
-    let genesis = keys.create_genesis(Geometry::new(4, 1, 32).unwrap(), 64, &founder_keys);
+    let initial_member_keys =
+        Vec::from_iter([key].into_iter().chain((1..5).map(|index| NodeKey([index; 32]))));
+    let genesis = keys.create_genesis(Geometry::new(4, 1, 32).unwrap(), 64, &initial_member_keys);
     let (identity, array_id) = (genesis.founders[0], genesis.compute_id());
     let memory = Box::new(MonitoredTable(vec![0; Member::get_table_bytes(&genesis)], Arc::clone(&monitor)));
     let interval = Duration::from_millis(1);
@@ -71,7 +72,7 @@ fn add_founder(lane: &LaneHandle, keys: &TestKeys) -> (NodeKey, Arc<TableMonitor
     let member =
         LaneMember::new(Service::new(setup, JoinPolicy::default(), Timestamp::ZERO).unwrap(), profile);
     let (advertised_address, evidence) =
-        ("127.0.0.1:0".parse().unwrap(), Some(keys.create_evidence(key, FOUNDER_RELEASE)));
+        ("127.0.0.1:0".parse().unwrap(), Some(keys.create_evidence(key, INITIAL_RELEASE)));
     let endpoint = Some(MemberEndpoint { key: secret_key, slot, advertised_address, evidence });
     let result = lane.run_job(move |lane, now| {
         lane.add_member(
@@ -97,7 +98,7 @@ fn a_panic_ends_only_its_member() {
     let keys = TestKeys::generate();
     let (lane, notices) = start_lane(&keys);
     let [(failing_key, failing_table), (other_key, other_table)] =
-        [(); 2].map(|()| add_founder(&lane, &keys));
+        [(); 2].map(|()| add_initial_member(&lane, &keys));
     failing_table.should_panic.store(true, Ordering::Relaxed);
     wait_until(|| {
         let is_panic = |notice| matches!(notice, Notice::Stopped(member, EndCause::Panicked) if member.get_key() == failing_key);
@@ -107,7 +108,7 @@ fn a_panic_ends_only_its_member() {
         |key| lane.run_job(move |lane, now| lane.handle_request(now, key, MemberRequest::GetStatus));
     assert_eq!(get_status(failing_key).unwrap_err(), RequestError::UnknownMember { key: failing_key });
     // The new member has the endpoint index of the failed one.
-    for (key, table) in [(other_key, other_table), add_founder(&lane, &keys)] {
+    for (key, table) in [(other_key, other_table), add_initial_member(&lane, &keys)] {
         let access_count = table.access_count.load(Ordering::Relaxed);
         wait_until(|| table.access_count.load(Ordering::Relaxed) > access_count + 10);
         assert!(get_status(key).is_ok());
@@ -134,9 +135,9 @@ fn a_member_that_shares_its_lane_takes_a_limited_number_of_messages_per_iteratio
             Vec::from_iter(member_keys.into_iter().map(count_messages))
         })
     };
-    let (key, _) = add_founder(&lane, &keys);
+    let (key, _) = add_initial_member(&lane, &keys);
     assert_eq!(count_admitted(vec![key]), [1000]);
-    let (other_key, _) = add_founder(&lane, &keys);
+    let (other_key, _) = add_initial_member(&lane, &keys);
     for _ in 0..2 {
         assert_eq!(count_admitted(vec![key, other_key, key]), [256, 256, 0]);
     }

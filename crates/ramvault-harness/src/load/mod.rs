@@ -21,7 +21,7 @@ pub use driver::{Completion, LoadOptions, Target, get_process_cpu_time, run_load
 pub use grpc::GrpcTarget;
 pub use recorder::HistoryRecorder;
 pub use report::{LoadReport, Outcome, SecondReport};
-pub use sweep::{Survey, SweepError};
+pub use sweep::{SectorSurvey, SweepError};
 pub use trace::{Trace, TraceError};
 pub use traffic::{SentTraffic, TrafficMeter};
 pub use verifier::Verifier;

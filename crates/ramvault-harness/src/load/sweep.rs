@@ -34,11 +34,11 @@ pub enum SweepError {
 }
 
 /// Proof that a volume holds no data but a benchmark's, with the sectors that a fill must write.
-pub struct Survey {
+pub struct SectorSurvey {
     empty_sectors: Vec<u64>,
 }
 
-impl Survey {
+impl SectorSurvey {
     /// For a volume that is known never to have been written.
     pub fn assume_empty(capacity: u64) -> Self {
         Self { empty_sectors: (0..capacity).collect() }
@@ -62,7 +62,7 @@ impl VolumeTarget {
         &self,
         overwrite_discarded: bool,
         on_progress: impl Fn(u64) + Sync,
-    ) -> Result<Survey, SweepError> {
+    ) -> Result<SectorSurvey, SweepError> {
         let empty_sectors = &Mutex::new(Vec::new());
         let survey_sector = |sector| {
             let operation = self.volume().read(sector);
@@ -81,11 +81,11 @@ impl VolumeTarget {
             }
         };
         run_sweep(self.volume().capacity(), survey_sector, on_progress)?;
-        Ok(Survey { empty_sectors: std::mem::take(&mut empty_sectors.lock()) })
+        Ok(SectorSurvey { empty_sectors: std::mem::take(&mut empty_sectors.lock()) })
     }
 
     /// Writes every sector that `survey` found unwritten or discarded.
-    pub fn fill(&self, survey: &Survey, on_progress: impl Fn(u64) + Sync) -> Result<(), SweepError> {
+    pub fn fill(&self, survey: &SectorSurvey, on_progress: impl Fn(u64) + Sync) -> Result<(), SweepError> {
         let fill_sector = |index: u64| {
             let sector = survey.empty_sectors[index as usize];
             let operation = self.write_sector(sector, false);

@@ -21,9 +21,9 @@ fn get_probe(cluster: &Cluster, writer: NodeId) -> Option<ArrayProbe> {
 #[test]
 fn an_attach_of_an_exited_signer_does_not_fence_the_owner() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let standby = script.start_writer(0);
-    let partition = script.isolate(&[standby, founders[12]]);
+    let partition = script.isolate(&[standby, initial_members[12]]);
     script.submit(standby, ArrayCommand::Attach { epoch: None });
     script.run_for(Duration::from_secs(8));
     assert!(!script.is_attached(standby));
@@ -38,7 +38,7 @@ fn an_attach_of_an_exited_signer_does_not_fence_the_owner() {
 #[test]
 fn a_request_that_an_isolated_member_has_kept_expires() {
     let mut script = Script::start();
-    let (writer, member) = (script.writer, script.founders[12]);
+    let (writer, member) = (script.writer, script.initial_members[12]);
     let requests = script.hold_messages(match_kind(MessageKind::Attach));
     let standby = script.begin_attach(0);
     script.wait_until_held("the member's request is sent", |envelope| envelope.to == member);
@@ -71,9 +71,9 @@ fn a_request_that_arrives_an_hour_late_has_expired() {
 #[test]
 fn a_standby_without_a_read_quorum_does_not_fence_the_owner() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let standby = script.begin_attach(0);
-    let restriction = script.restrict_writer(standby, &founders[..9]);
+    let restriction = script.restrict_writer(standby, &initial_members[..9]);
     script.run_for(SETTLING_TIME);
     script.write(writer, SECTOR, V2);
     script.remove_rule(restriction);
@@ -84,20 +84,20 @@ fn a_standby_without_a_read_quorum_does_not_fence_the_owner() {
 #[test]
 fn a_probe_tells_a_partition_of_the_members_from_one_of_the_standby() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let standby = script.start_writer(0);
-    let restriction = script.restrict_writer(standby, &founders[..9]);
+    let restriction = script.restrict_writer(standby, &initial_members[..9]);
     script.submit(standby, ArrayCommand::Probe);
     script.run_for(SETTLING_TIME);
     assert_eq!(get_probe(&script, standby), None);
 
     // These three members lack a quorum, but the other ten serve the owner.
-    let minority = script.isolate(&[standby, founders[0], founders[1], founders[2]]);
+    let minority = script.isolate(&[standby, initial_members[0], initial_members[1], initial_members[2]]);
     script.run_for(SETTLING_TIME);
     assert_eq!(get_probe(&script, standby), None);
     script.remove_rule(minority);
 
-    let partition = script.isolate(&founders[9..]);
+    let partition = script.isolate(&initial_members[9..]);
     script.wait_until("the probe reports the partition", |cluster| {
         get_probe(cluster, standby).is_some_and(|probe| probe.is_partitioned && !probe.is_reachable)
     });
@@ -108,7 +108,7 @@ fn a_probe_tells_a_partition_of_the_members_from_one_of_the_standby() {
 
     // Nothing has crossed the healed partition yet.
     let standby = script.start_writer(0);
-    let restriction = script.restrict_writer(standby, &founders[..9]);
+    let restriction = script.restrict_writer(standby, &initial_members[..9]);
     script.submit(standby, ArrayCommand::Probe);
     script.run_for(SETTLING_TIME);
     assert_eq!(get_probe(&script, standby), None);

@@ -12,7 +12,7 @@ use crate::script::*;
 
 /// Returns once slot 12 lacks `V2` in every sector, and the first replies to its catch-up are held.
 fn start_held_catch_up(script: &mut Script) -> (NodeId, RuleId) {
-    let (writer, laggard, version) = (script.writer, script.founders[12], script.get_next_version());
+    let (writer, laggard, version) = (script.writer, script.initial_members[12], script.get_next_version());
     script.drop_messages(move |envelope| envelope.to == laggard && carries_entry(envelope, version));
     let replies = script.hold_messages(move |envelope| {
         envelope.to == laggard && envelope.get_kind() == MessageKind::CatchUpReply
@@ -26,8 +26,8 @@ fn start_held_catch_up(script: &mut Script) -> (NodeId, RuleId) {
 /// Kills slots 0 to 2, and requires a read of `expected` within `timeout`.
 #[track_caller]
 fn read_with_read_quorum(script: &mut Script, expected: u64, timeout: Duration) {
-    let (writer, founders) = (script.writer, script.founders.clone());
-    founders[..3].iter().for_each(|&member| script.kill(member));
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    initial_members[..3].iter().for_each(|&member| script.kill(member));
     let read = script.begin_read(writer, SECTOR);
     script.run_for(timeout);
     assert_eq!(script.get_read_value(writer, read), Some(Written(expected)));
@@ -61,8 +61,8 @@ fn a_large_reply_after_an_outage_does_not_postpone_the_retry_of_lost_ones() {
 #[test]
 fn failed_probes_do_not_prolong_the_seal_of_an_abandoned_ballot() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
-    let proposer = founders[1];
+    let initial_members = script.initial_members.clone();
+    let proposer = initial_members[1];
     // The join gives every voter a reason to probe, and only `proposer` gets a quorum of replies.
     let outage = script.hold_messages(move |envelope| match envelope.get_kind() {
         MessageKind::ProbeReply => envelope.to != proposer,
@@ -74,7 +74,7 @@ fn failed_probes_do_not_prolong_the_seal_of_an_abandoned_ballot() {
     let held = script.remove_rule(outage);
     let prepares = held.into_iter().filter(|envelope| envelope.get_kind() == MessageKind::Prepare);
     prepares.for_each(|envelope| script.deliver(envelope));
-    assert!(founders[2..].iter().all(|&member| script.get_status(member).is_sealed));
+    assert!(initial_members[2..].iter().all(|&member| script.get_status(member).is_sealed));
     read_with_read_quorum(&mut script, V1, Duration::from_millis(750));
 }
 
@@ -120,7 +120,7 @@ fn preempt_proposer(script: &mut Script, proposer: NodeId, segment_count: usize)
 #[test]
 fn a_proposer_that_was_often_preempted_does_not_yield_to_its_own_abandoned_ballot() {
     let mut script = Script::start();
-    let proposer = script.founders[3];
+    let proposer = script.initial_members[3];
     preempt_proposer(&mut script, proposer, 3);
     let (rule, segment) = (drop_promises(&mut script, proposer), script.get_record(0).segment);
     script.begin_attach(0);
@@ -135,7 +135,7 @@ fn a_proposer_that_was_often_preempted_does_not_yield_to_its_own_abandoned_ballo
 #[test]
 fn the_death_of_a_proposer_that_was_often_preempted_pauses_the_array_for_under_a_second() {
     let mut script = Script::start();
-    let proposer = script.founders[3];
+    let proposer = script.initial_members[3];
     preempt_proposer(&mut script, proposer, 5);
     drop_promises(&mut script, proposer);
     let segment = script.get_record(0).segment;

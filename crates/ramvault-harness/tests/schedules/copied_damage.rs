@@ -20,7 +20,7 @@ fn finish_handover(script: &mut Script, slot: usize, successor: NodeId) {
 
 /// Isolates slot 12 during a write that no writer can resend. Returns that member.
 fn create_laggard(script: &mut Script) -> NodeId {
-    let (writer, laggard) = (script.writer, script.founders[12]);
+    let (writer, laggard) = (script.writer, script.initial_members[12]);
     script.isolate(&[laggard]);
     script.write(writer, 1, V1);
     script.run_for(SETTLING_TIME);
@@ -28,15 +28,15 @@ fn create_laggard(script: &mut Script) -> NodeId {
     laggard
 }
 
-/// The laggard needs the successors' logs, because the 4 remaining founders are fewer than a decode quorum.
+/// The laggard needs the successors' logs, because the 4 remaining initial members are fewer than a decode quorum.
 #[test]
 fn successors_that_copied_a_corrupt_cell_serve_catch_up() {
     for (data_count, parity_count) in [(10, 3), (7, 6)] {
         let geometry = Geometry::new(data_count, parity_count, 32).unwrap();
         let mut script = Script::start_with(|config| config.geometry = geometry);
-        let founders = script.founders.clone();
+        let initial_members = script.initial_members.clone();
         create_laggard(&mut script);
-        for (slot, &incumbent) in founders[..8].iter().enumerate() {
+        for (slot, &incumbent) in initial_members[..8].iter().enumerate() {
             script.corrupt(incumbent, SECTOR, Corruption::FlipBit(SHARD_BIT));
             let successor = script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor);
             finish_handover(&mut script, slot, successor);
@@ -44,7 +44,7 @@ fn successors_that_copied_a_corrupt_cell_serve_catch_up() {
             assert_eq!((status.counters.repairs, status.damaged_count), (1, 0));
         }
         script.run_for(SETTLING_TIME);
-        founders[8..11].iter().for_each(|&member| script.kill(member));
+        initial_members[8..11].iter().for_each(|&member| script.kill(member));
         assert!(!script.has_exceeded_limit(0));
         script.resume_service(Written(V1));
     }
@@ -52,9 +52,11 @@ fn successors_that_copied_a_corrupt_cell_serve_catch_up() {
 
 /// Replaces slots 0 to 7 while too few cells of `SECTOR` are intact to name its version.
 fn refill_without_a_version(script: &mut Script) {
-    let founders = script.founders.clone();
+    let initial_members = script.initial_members.clone();
     script.declare_sector_lost(0, SECTOR);
-    founders[..8].iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    initial_members[..8]
+        .iter()
+        .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
     for slot in 0..8 {
         let joiner = script.cycle_member(slot);
         assert_eq!(script.get_status(joiner).damaged_count, 1);
@@ -76,8 +78,8 @@ fn joiners_serve_catch_up_once_a_sector_of_unknown_version_is_overwritten() {
 fn a_successor_repairs_a_copied_wrong_shard_that_its_incumbent_has_repaired() {
     for has_expired_hold in [false, true] {
         let mut script = Script::start_with(|config| config.member.scrub_period = Duration::from_secs(20));
-        let founders = script.founders.clone();
-        script.corrupt(founders[0], SECTOR, Corruption::FlipBitAndRetag(0));
+        let initial_members = script.initial_members.clone();
+        script.corrupt(initial_members[0], SECTOR, Corruption::FlipBitAndRetag(0));
         let successor = script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Successor);
         script.wait_until("the successor is ready", |cluster| {
             cluster.get_prefill_status(successor).unwrap().stage == PrefillStage::Ready
@@ -89,12 +91,12 @@ fn a_successor_repairs_a_copied_wrong_shard_that_its_incumbent_has_repaired() {
             _ => false,
         });
         script.wait_until_healthy(0);
-        script.request_handover(founders[0], 0);
+        script.request_handover(initial_members[0], 0);
         script.run_for(SETTLING_TIME);
 
         script.heal();
         finish_handover(&mut script, 0, successor);
-        founders[1..4].iter().for_each(|&member| script.kill(member));
+        initial_members[1..4].iter().for_each(|&member| script.kill(member));
         script.resume_service(Written(V1));
     }
 }
@@ -102,7 +104,7 @@ fn a_successor_repairs_a_copied_wrong_shard_that_its_incumbent_has_repaired() {
 #[test]
 fn a_successor_that_replaces_a_silent_incumbent_repairs_a_copied_wrong_shard() {
     let mut script = Script::start();
-    let (writer, incumbent) = (script.writer, script.founders[0]);
+    let (writer, incumbent) = (script.writer, script.initial_members[0]);
     let copy_shard = |script: &Script, node| list_shards(script, node)[0].bytes.unwrap().to_vec();
     let expected = copy_shard(&script, incumbent);
     script.corrupt(incumbent, SECTOR, Corruption::FlipBitAndRetag(0));
@@ -153,8 +155,8 @@ fn start_without_complete_log(geometry: Geometry, laggard_count: usize, message_
     let mut script = Script::start_with(|config| {
         (config.geometry, config.member.limits.message_bytes) = (geometry, message_bytes)
     });
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let (peers, laggards) = founders.split_at(SLOT_COUNT - laggard_count);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let (peers, laggards) = initial_members.split_at(SLOT_COUNT - laggard_count);
     script.isolate(laggards);
     (0..SECTOR_COUNT).for_each(|sector| script.write(writer, sector, V2));
     script.run_for(SETTLING_TIME);
@@ -175,8 +177,8 @@ fn assert_catch_up_of_long_gap(has_lost_sector: bool) {
         (config.geometry, config.sector_counts) = (Geometry::new(10, 3, 960).unwrap(), vec![sector_count]);
         config.member.limits.message_bytes = 16 << 10;
     });
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let (peers, laggard) = (&founders[..12], founders[12]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let (peers, laggard) = (&initial_members[..12], initial_members[12]);
     script.isolate(&[laggard]);
     (0..sector_count).for_each(|sector| script.write(writer, sector, V2));
     script.run_for(SETTLING_TIME);
@@ -214,7 +216,7 @@ fn laggards_give_up_only_the_sectors_that_no_peer_knows() {
         let geometry = [Geometry::new(10, 3, 32).unwrap(), Geometry::CACHE][seed % 2];
         let mut script = start_without_complete_log(geometry, 1 + seed / 2 % 2, [1, 16, 1 << 16][seed % 3]);
         let (laggard, mut random) =
-            (script.founders[12], rand_chacha::ChaCha8Rng::seed_from_u64(seed as u64));
+            (script.initial_members[12], rand_chacha::ChaCha8Rng::seed_from_u64(seed as u64));
         script.hold_messages(match_kind(MessageKind::CatchUpReply));
         let (writer, write_step) = (script.attach(0), random.random_range(0..100));
         for step in 0..200 {
@@ -249,7 +251,7 @@ fn laggards_give_up_only_the_sectors_that_no_peer_knows() {
 #[test]
 fn a_laggard_keeps_a_sector_that_fewer_than_a_write_quorum_report_as_unknown() {
     let mut script = start_without_complete_log(Geometry::new(10, 3, 32).unwrap(), 1, 1 << 16);
-    let (laggard, silent_peers) = (script.founders[12], script.get_members(0)[..5].to_vec());
+    let (laggard, silent_peers) = (script.initial_members[12], script.get_members(0)[..5].to_vec());
     script.drop_messages(move |envelope| {
         silent_peers.contains(&envelope.from) && matches!(envelope.message.body, Body::UnknownSectors(_))
     });
@@ -263,7 +265,7 @@ fn a_laggard_keeps_a_sector_that_fewer_than_a_write_quorum_report_as_unknown() {
 #[test]
 fn a_laggard_keeps_a_write_that_is_newer_than_the_lists_of_its_peers() {
     let mut script = start_without_complete_log(Geometry::new(10, 3, 32).unwrap(), 1, 1 << 16);
-    let laggard = script.founders[12];
+    let laggard = script.initial_members[12];
     let replies =
         script.hold_messages(|envelope| matches!(envelope.message.body, Body::PartialCatchUpReply { .. }));
     let writer = script.attach(0);
@@ -288,7 +290,7 @@ fn a_laggard_keeps_a_line_whose_label_its_peers_lack() {
     script.heal();
     script.run_for(SETTLING_TIME);
     assert!(peers.iter().all(|&member| !script.get_status(member).has_only_lost_sectors));
-    assert!(has_shard(&script, script.founders[12], SECTOR));
+    assert!(has_shard(&script, script.initial_members[12], SECTOR));
 }
 
 /// It can wait for its margin for hours, and its handover checks no cell.
@@ -304,7 +306,7 @@ fn a_filled_successor_finds_and_repairs_its_corrupt_cell() {
     script.run_for(2 * scrub_period);
     assert_eq!(script.get_status(successor).counters.repairs, 1);
     finish_handover(&mut script, 0, successor);
-    script.founders.clone()[1..4].iter().for_each(|&member| script.kill(member));
+    script.initial_members.clone()[1..4].iter().for_each(|&member| script.kill(member));
     script.resume_service(Written(V1));
 }
 

@@ -70,7 +70,7 @@ fn a_full_domain_gets_no_joiner_standby_or_successor() {
 fn a_live_member_hands_over_to_a_full_domain_only_after_another_slot_has_left_that() {
     let mut script = start_script();
     let request_handover = |script: &mut Script, slot: usize| {
-        let member = script.founders[slot];
+        let member = script.initial_members[slot];
         for _ in 0..8 {
             script.request_handover(member, 0);
             script.run_for(SETTLING_TIME / 8);
@@ -106,7 +106,7 @@ fn enclaves_that_arrive_together_share_the_capacity_of_their_domain() {
 #[test]
 fn a_vacant_slot_keeps_its_capacity_for_its_own_domain() {
     let mut script = start_script();
-    let member = script.founders[0];
+    let member = script.initial_members[0];
     script.request_leave(member, 0, SlotSet::default());
     script.wait_until("slot 0 is vacant", |cluster| cluster.get_record(0).slots[0].member.is_none());
     let node = replace_member(&mut script, 3, 0, None);
@@ -120,7 +120,7 @@ fn a_vacant_slot_keeps_its_capacity_for_its_own_domain() {
 fn a_renamed_domain_keeps_its_members_and_its_limit() {
     let mut script = start_script();
     let slots = script.get_record(0).slots.clone();
-    script.founders.clone()[..3].iter().for_each(|&member| script.set_domain(member, 9));
+    script.initial_members.clone()[..3].iter().for_each(|&member| script.set_domain(member, 9));
     script.run_for(SETTLING_TIME);
     assert_eq!(script.get_record(0).slots, slots);
     let node = replace_member(&mut script, 3, 9, None);
@@ -132,7 +132,7 @@ fn a_renamed_domain_keeps_its_members_and_its_limit() {
 #[test]
 fn a_merged_domain_replaces_its_own_members_and_gains_none() {
     let mut script = start_script();
-    script.founders.clone()[3..6].iter().for_each(|&member| script.set_domain(member, 0));
+    script.initial_members.clone()[3..6].iter().for_each(|&member| script.set_domain(member, 0));
     script.run_for(SETTLING_TIME);
     let domains = &script.get_record(0).domains;
     assert!((1..6).all(|slot| domains.get_domain(Slot(slot)) == domains.get_domain(Slot(0))));
@@ -150,7 +150,7 @@ fn filled_successors_share_the_capacity_of_their_domain() {
     let slots = [0, 3, 6];
     let nodes = slots.map(|slot| start_enclave(&mut script, slot, 4, Some(PrefillKind::Successor)));
     script.run_for(SETTLING_TIME);
-    let members = slots.map(|slot| script.founders[slot]);
+    let members = slots.map(|slot| script.initial_members[slot]);
     script.request_handover(members[0], 0);
     script.wait_until("slot 0 is swapped", |cluster| cluster.get_record(0).swapped_slot.is_some());
     let domains = &script.get_record(0).domains;
@@ -170,7 +170,7 @@ fn a_majority_seal_lists_only_the_joiners_that_their_domain_has_capacity_for() {
     let slots = [0, 3, 6, 9];
     let nodes = slots.map(|slot| replace_member(&mut script, slot, 4, None));
     script.run_for(SETTLING_TIME);
-    let dead_members = slots.map(|slot| script.founders[slot]);
+    let dead_members = slots.map(|slot| script.initial_members[slot]);
     script.order_recovery(0, &dead_members);
     script.run_for(SETTLING_TIME);
     assert_eq!(count_voters(&script, nodes), 2);
@@ -179,7 +179,7 @@ fn a_majority_seal_lists_only_the_joiners_that_their_domain_has_capacity_for() {
 /// Starts an array whose `min_release` still admits `FIRST_RELEASE`.
 fn start_upgraded_array() -> Script {
     let mut script = Script::start_with(|config| {
-        (config.has_domains, config.founder_release) = (true, FIRST_RELEASE + 1);
+        (config.has_domains, config.initial_release) = (true, FIRST_RELEASE + 1);
     });
     script.wait_until("the record has every domain", |cluster| cluster.has_all_domains(0));
     script.run_for(SETTLING_TIME);
@@ -255,10 +255,10 @@ fn the_former_name_of_a_domain_takes_no_slot_with_an_outdated_layout() {
 #[test]
 fn a_joiner_without_capacity_does_not_block_a_forced_level() {
     let mut script = start_script();
-    let (writer, founders) = (script.attach(0), script.founders.clone());
-    script.orphan_write(writer, V2, &founders[..12]);
+    let (writer, initial_members) = (script.attach(0), script.initial_members.clone());
+    script.orphan_write(writer, V2, &initial_members[..12]);
     script.declare_sector_lost(0, SECTOR);
-    founders[..12]
+    initial_members[..12]
         .iter()
         .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipLogBit(SHARD_BIT)));
     script.run_for(Duration::from_millis(1));

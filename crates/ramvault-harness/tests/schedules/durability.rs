@@ -18,7 +18,7 @@ fn acks_of_members_that_restarted_in_turn_form_no_quorum() {
     let entries = script.hold_messages(move |envelope| carries_entry(envelope, version));
     let acks = script.hold_messages(move |envelope| is_acknowledgment(envelope, version));
     let token = script.begin_write(writer, SECTOR, V2);
-    for (slot, member) in script.founders.clone().into_iter().enumerate() {
+    for (slot, member) in script.initial_members.clone().into_iter().enumerate() {
         let segment = script.get_record(0).segment;
         let is_its_entry = move |held: &Envelope| held.to == member && held.message.segment == segment;
         script.wait_until_held("the writer sends the entry", is_its_entry);
@@ -45,15 +45,16 @@ fn acks_of_members_that_restarted_in_turn_form_no_quorum() {
 #[test]
 fn blank_members_that_answer_first_cannot_deny_a_write() {
     let mut script = Script::start_with_all_spares();
-    let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
-    script.restrict_writer(writer, &founders[..8]);
+    let (writer, initial_members, version) =
+        (script.writer, script.initial_members.clone(), script.get_next_version());
+    script.restrict_writer(writer, &initial_members[..8]);
     script.write(writer, SECTOR, V2);
     script.kill(writer);
     assert_eq!(script.count_holders(version), 8);
-    assert!(founders.iter().all(|&node| script.get_status(node).commit < version));
+    assert!(initial_members.iter().all(|&node| script.get_status(node).commit < version));
 
     let blanks = [0, 1, 2].map(|slot| script.restart_member(0, slot));
-    let survivors = script.hold_messages(move |envelope| envelope.involves_any(&founders));
+    let survivors = script.hold_messages(move |envelope| envelope.involves_any(&initial_members));
     script.copy_messages(match_kind(MessageKind::Blank));
     let successor = script.begin_attach(0);
     let read = script.begin_read(successor, SECTOR);
@@ -75,17 +76,18 @@ fn blank_members_that_answer_first_cannot_deny_a_write() {
 fn a_write_that_laggards_missed_survives_the_loss_of_three_holders() {
     for (laggard_count, first_killed) in [(3, 3), (3, 10), (5, 5), (5, 10)] {
         let mut script = Script::start();
-        let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
-        let laggards = founders[..laggard_count].to_vec();
+        let (writer, initial_members, version) =
+            (script.writer, script.initial_members.clone(), script.get_next_version());
+        let laggards = initial_members[..laggard_count].to_vec();
         let delay = script.hold_messages(move |envelope| laggards.contains(&envelope.to));
         script.write(writer, SECTOR, V2);
         script.run_for(Duration::from_millis(500));
         assert_eq!(script.count_holders(version), SLOT_COUNT - laggard_count);
-        assert_eq!(script.get_status(founders[12]).spare_count, 1);
+        assert_eq!(script.get_status(initial_members[12]).spare_count, 1);
 
         script.kill(writer);
         script.remove_rule(delay);
-        founders[first_killed..][..3].iter().for_each(|&holder| script.kill(holder));
+        initial_members[first_killed..][..3].iter().for_each(|&holder| script.kill(holder));
         let successor = script.attach(0);
         assert_eq!(script.read(successor, SECTOR), Written(V2));
         assert_eq!(script.sum_counter(|counters| counters.catch_up_writes), laggard_count as u64);
@@ -97,14 +99,15 @@ fn a_write_that_laggards_missed_survives_the_loss_of_three_holders() {
 #[test]
 fn members_that_reconnect_as_three_others_die_still_get_the_missed_writes() {
     let mut script = Script::start_with(|config| config.writer.tail_limit = 1);
-    let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
-    let partition = script.isolate(&founders[..3]);
+    let (writer, initial_members, version) =
+        (script.writer, script.initial_members.clone(), script.get_next_version());
+    let partition = script.isolate(&initial_members[..3]);
     (0..SECTOR_COUNT).for_each(|sector| script.write(writer, sector, V2));
     script.run_for(SETTLING_TIME);
     assert_eq!(script.count_holders(version), 10);
 
     script.remove_rule(partition);
-    founders[3..6].iter().for_each(|&holder| script.kill(holder));
+    initial_members[3..6].iter().for_each(|&holder| script.kill(holder));
     assert_eq!(script.read(writer, SECTOR), Written(V2));
     assert!(script.sum_counter(|counters| counters.catch_up_writes) > 0);
     script.resume_service_with(|_| Written(V2));
@@ -115,8 +118,9 @@ fn members_that_reconnect_as_three_others_die_still_get_the_missed_writes() {
 fn competing_orphans_of_one_version_are_resolved_once() {
     for (holder_count, expected) in [(3, V1), (8, V3)] {
         let mut script = Script::start();
-        let (writer, founders) = (script.writer, script.founders.clone());
-        let (first_holders, second_holders) = (&founders[..3], &founders[SLOT_COUNT - holder_count..]);
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
+        let (first_holders, second_holders) =
+            (&initial_members[..3], &initial_members[SLOT_COUNT - holder_count..]);
         let version = script.orphan_write(writer, V2, first_holders);
         let partition = script.isolate(first_holders);
         let second = script.attach(0);
@@ -125,7 +129,7 @@ fn competing_orphans_of_one_version_are_resolved_once() {
 
         // The third writer meets the holders of `V2`, and the fourth the holders of `V3` that it missed.
         script.remove_rule(partition);
-        for absent in [&founders[10..], first_holders] {
+        for absent in [&initial_members[10..], first_holders] {
             let partition = script.isolate(absent);
             let successor = script.attach(0);
             assert_eq!(script.read(successor, SECTOR), Written(expected));
@@ -141,21 +145,24 @@ fn competing_orphans_of_one_version_are_resolved_once() {
 #[test]
 fn shards_of_a_failed_attempt_never_mix_with_a_retry_of_the_same_version() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let version = script.orphan_write(writer, V2, &founders[..3]);
-    let partition = script.isolate(&founders[..3]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let version = script.orphan_write(writer, V2, &initial_members[..3]);
+    let partition = script.isolate(&initial_members[..3]);
     let successor = script.attach(0);
     script.write(successor, SECTOR, V3);
     assert_eq!(script.get_commit(0), version);
     script.kill(successor);
     // In the next record, `start` covers the number that the failed attempt still has on three members.
     let reader = script.attach(0);
-    assert_eq!((script.get_record(0).start, script.get_status(founders[0]).provisional_count), (version, 1));
+    assert_eq!(
+        (script.get_record(0).start, script.get_status(initial_members[0]).provisional_count),
+        (version, 1)
+    );
 
     script.remove_rule(partition);
-    founders[3..6].iter().for_each(|&holder| script.kill(holder));
+    initial_members[3..6].iter().for_each(|&holder| script.kill(holder));
     assert_eq!(script.read(reader, SECTOR), Written(V3));
-    let counters = script.get_status(founders[0]).counters;
+    let counters = script.get_status(initial_members[0]).counters;
     assert_eq!((counters.distant_installs, counters.rollbacks, counters.catch_up_writes), (1, 1, 1));
     script.resume_service(Written(V3));
 }
@@ -164,11 +171,11 @@ fn shards_of_a_failed_attempt_never_mix_with_a_retry_of_the_same_version() {
 #[test]
 fn a_crash_during_a_refill_keeps_exactly_the_committed_prefix() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let (joiner, _) = script.pause_refill(0, 0);
     script.write(writer, SECTOR, V2);
     for (value, voter_count) in [(V3, 8), (4, 4), (5, 0)] {
-        script.restrict_writer(writer, &[&founders[1..][..voter_count], &[joiner]].concat());
+        script.restrict_writer(writer, &[&initial_members[1..][..voter_count], &[joiner]].concat());
         let token = script.begin_write(writer, SECTOR, value);
         script.run_for(Duration::from_millis(2));
         assert_eq!(script.is_committed(writer, token), value == V3);
@@ -188,8 +195,9 @@ fn a_crash_during_a_refill_keeps_exactly_the_committed_prefix() {
 fn five_thousand_orphans_are_resolved_while_three_members_hang() {
     const WIDE_SECTOR_COUNT: u32 = 64;
     let mut script = Script::start_with(|config| config.sector_counts = vec![WIDE_SECTOR_COUNT]);
-    let (writer, founders, start) = (script.writer, script.founders.clone(), script.get_commit(0));
-    let (hung, live) = (founders[..3].to_vec(), &founders[3..]);
+    let (writer, initial_members, start) =
+        (script.writer, script.initial_members.clone(), script.get_commit(0));
+    let (hung, live) = (initial_members[..3].to_vec(), &initial_members[3..]);
     script.hold_messages(move |envelope| envelope.to == writer || hung.contains(&envelope.from));
     // The live members hold prefixes of different lengths.
     for (index, &member) in (1..).zip(live) {
@@ -208,7 +216,7 @@ fn five_thousand_orphans_are_resolved_while_three_members_hang() {
     script.run_for(Duration::from_millis(1));
     script.kill(writer);
     assert_eq!(script.get_commit(0), start);
-    assert_eq!(script.get_status(founders[0]).provisional_count, MAX_WINDOW as u64);
+    assert_eq!(script.get_status(initial_members[0]).provisional_count, MAX_WINDOW as u64);
 
     let is_drained = script.run_until(Duration::from_secs(3), |cluster| {
         live.iter().all(|&node| cluster.get_status(node).provisional_count == 0)

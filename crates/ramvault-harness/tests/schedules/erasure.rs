@@ -26,18 +26,18 @@ fn find_holders(script: &mut Script, shards: &BTreeMap<usize, Vec<u8>>) -> Vec<N
 #[test]
 fn a_deleted_marker_does_not_return_by_replay_or_refill() {
     let mut script = Script::start_with_all_spares();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let recording = script.copy_messages(|_| true);
     script.write(writer, SECTOR, V2);
     let committed_version = script.get_commit(0);
     // This puts refill traffic with the marker on record.
     script.cycle_member(12);
-    let orphan_version = script.orphan_write(writer, V2, &founders[..4]);
+    let orphan_version = script.orphan_write(writer, V2, &initial_members[..4]);
     let history = script.remove_rule(recording);
     let committed = extract_shards(&script, &history, SECTOR, committed_version);
     let orphaned = extract_shards(&script, &history, SECTOR, orphan_version);
     assert_eq!(find_holders(&mut script, &committed).len(), SLOT_COUNT);
-    assert_eq!(find_holders(&mut script, &orphaned), founders[..4]);
+    assert_eq!(find_holders(&mut script, &orphaned), initial_members[..4]);
 
     // This joiner's held refill replies have the marker too.
     let (_, refill) = script.pause_refill(11, 0);
@@ -64,7 +64,7 @@ fn a_deleted_marker_does_not_return_by_replay_or_refill() {
 #[test]
 fn erasure_waits_for_a_member_that_missed_the_discard() {
     let mut script = Script::start_with(|config| config.writer.tail_limit = 0);
-    let (writer, absent, version) = (script.writer, script.founders[0], script.get_next_version());
+    let (writer, absent, version) = (script.writer, script.initial_members[0], script.get_next_version());
     let recording = script.copy_messages(move |envelope| carries_entry(envelope, version));
     script.write(writer, SECTOR, V2);
     script.wait_until_at_rest();
@@ -102,20 +102,20 @@ fn count_sector_shards(script: &Script, member: NodeId) -> usize {
 #[test]
 fn a_discard_erases_the_spare_of_a_cell_whose_version_was_changed() {
     let mut script = Script::start_with_all_spares();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    script.isolate(&founders[12..]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    script.isolate(&initial_members[12..]);
     script.write(writer, SECTOR, V2);
     script.run_for(SETTLING_TIME);
-    assert_eq!(count_sector_shards(&script, founders[0]), 2);
-    script.corrupt(founders[0], SECTOR, Corruption::FlipBit(8 * CellLayout::VERSION.start + 40));
-    discard_and_isolate(&mut script, founders[0]);
-    assert_eq!(count_sector_shards(&script, founders[0]), 0);
+    assert_eq!(count_sector_shards(&script, initial_members[0]), 2);
+    script.corrupt(initial_members[0], SECTOR, Corruption::FlipBit(8 * CellLayout::VERSION.start + 40));
+    discard_and_isolate(&mut script, initial_members[0]);
+    assert_eq!(count_sector_shards(&script, initial_members[0]), 0);
 }
 
 #[test]
 fn a_late_write_erases_a_damaged_cell_that_it_cannot_replace() {
     let mut script = Script::start();
-    let (writer, member) = (script.writer, script.founders[0]);
+    let (writer, member) = (script.writer, script.initial_members[0]);
     let old_shard = script.copy_cell(member, SECTOR).split_off(CellLayout::HEADER_BYTES + 1);
     script.deliver_late_write_over_damage(member);
     script.wait_until_stable(writer);
@@ -147,7 +147,7 @@ fn a_member_with_a_damaged_cell_buffers_no_old_shard_of_a_delayed_answer() {
 #[should_panic(expected = "the replaced member still has a shard")]
 fn erasure_covers_a_replaced_member_that_is_cut_off() {
     let mut script = Script::start();
-    let (writer, replaced) = (script.writer, script.founders[0]);
+    let (writer, replaced) = (script.writer, script.initial_members[0]);
     script.isolate(&[replaced]);
     let joiner = script.start_member(0, 0);
     script.wait_until_role(joiner, ramvault_protocol::Role::Voter);
@@ -156,12 +156,12 @@ fn erasure_covers_a_replaced_member_that_is_cut_off() {
     assert_eq!(count_sector_shards(&script, replaced), 0, "the replaced member still has a shard");
 }
 
-/// Cuts the last founder from 6 of its 12 peers, and returns a standby for its slot.
+/// Cuts the last initial member from 6 of its 12 peers, and returns a standby for its slot.
 fn start_standby_beside_partial_partition() -> (Script, NodeId) {
     let mut script = Script::start();
-    let founders = script.founders.clone();
+    let initial_members = script.initial_members.clone();
     script.drop_messages(move |envelope| {
-        envelope.involves_any(&founders[12..]) && envelope.involves_any(&founders[..6])
+        envelope.involves_any(&initial_members[12..]) && envelope.involves_any(&initial_members[..6])
     });
     let standby = script.start_candidate(0, 12, FIRST_RELEASE, PrefillKind::Standby);
     script.run_for(SETTLING_TIME);
@@ -173,7 +173,7 @@ fn a_standby_that_too_few_voters_accept_does_not_block_erasure() {
     let (mut script, standby) = start_standby_beside_partial_partition();
     let status = script.get_prefill_status(standby).unwrap();
     assert_eq!((status.stage, status.refusing_voters.len()), (PrefillStage::Waiting, 6));
-    let (writer, incumbent) = (script.writer, script.founders[12]);
+    let (writer, incumbent) = (script.writer, script.initial_members[12]);
     script.write(writer, SECTOR, V2);
     script.wait_until_stable(writer);
     script.kill(incumbent);
@@ -196,7 +196,7 @@ fn a_write_erases_the_old_shard_in_a_partly_decoded_range() {
     let mut script = Script::start_with(|config| {
         (config.member.limits.min_range_count, config.member.limits.decode_step_sectors) = (1, 1)
     });
-    let (writer, decoder) = (script.writer, script.founders[1]);
+    let (writer, decoder) = (script.writer, script.initial_members[1]);
     let has_joiner_shard = |cluster: &Cluster| {
         let shards = list_shards(cluster, decoder);
         shards.iter().any(|held| (held.sector.0, held.shard_index) == (SECTOR, 0) && held.bytes.is_some())
@@ -221,7 +221,8 @@ fn a_write_erases_the_old_shard_in_a_partly_decoded_range() {
 fn erasure_waits_until_a_queued_reply_is_sent_or_wiped() {
     for is_sent in [true, false] {
         let mut script = Script::start();
-        let (writer, member, reply_version) = (script.writer, script.founders[5], Some(script.get_commit(0)));
+        let (writer, member, reply_version) =
+            (script.writer, script.initial_members[5], Some(script.get_commit(0)));
         assert!(!script.set_queued_version(member, reply_version));
         let token = script.begin_batch(writer, &[(SECTOR, None)]);
         for _ in 0..3 {
@@ -229,7 +230,7 @@ fn erasure_waits_until_a_queued_reply_is_sent_or_wiped() {
             assert!(!script.set_queued_version(member, reply_version));
         }
         assert!(script.is_committed(writer, token));
-        assert_eq!(Some(script.get_status(script.founders[0]).stable), reply_version);
+        assert_eq!(Some(script.get_status(script.initial_members[0]).stable), reply_version);
         script.run_for(Duration::from_secs(1));
         assert_eq!(script.set_queued_version(member, reply_version.filter(|_| !is_sent)), !is_sent);
         script.wait_until_stable(writer);

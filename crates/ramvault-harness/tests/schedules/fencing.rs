@@ -14,8 +14,8 @@ use crate::script::*;
 #[test]
 fn promises_of_members_that_restarted_in_turn_fence_nobody() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let proposer = founders[12];
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let proposer = initial_members[12];
     script
         .drop_messages(move |envelope| envelope.get_kind() == MessageKind::Attach && envelope.to != proposer);
     script.hold_messages(move |envelope| {
@@ -25,7 +25,7 @@ fn promises_of_members_that_restarted_in_turn_fence_nobody() {
         envelope.get_kind() == MessageKind::Promise && envelope.to == proposer
     });
     let successor = script.begin_attach(0);
-    for (slot, &member) in founders[..10].iter().enumerate() {
+    for (slot, &member) in initial_members[..10].iter().enumerate() {
         let segment = script.get_record(0).segment;
         let is_its_prepare = move |held: &Envelope| held.to == member && held.message.segment == segment;
         script.wait_until_held("the proposer prepares", is_its_prepare);
@@ -51,21 +51,21 @@ fn promises_of_members_that_restarted_in_turn_fence_nobody() {
 #[test]
 fn thirteen_replaced_members_that_are_kept_alive_serve_nothing() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let old_group = Rc::new(RefCell::new(vec![writer]));
     let group = old_group.clone();
     script.drop_messages(move |envelope| {
         group.borrow().contains(&envelope.from) != group.borrow().contains(&envelope.to)
     });
-    let (group, uninformed) = (old_group.clone(), [&founders[..], &[writer]].concat());
+    let (group, uninformed) = (old_group.clone(), [&initial_members[..], &[writer]].concat());
     // The old writer and members never learn of a later record.
     script.drop_messages(move |envelope| {
         envelope.get_kind() == MessageKind::Record
             && uninformed.contains(&envelope.to)
             && group.borrow().contains(&envelope.to)
     });
-    for (slot, &founder) in founders.iter().enumerate() {
-        old_group.borrow_mut().push(founder);
+    for (slot, &initial_member) in initial_members.iter().enumerate() {
+        old_group.borrow_mut().push(initial_member);
         let replacement = script.start_member(0, slot);
         script.wait_until_role(replacement, Role::Voter);
     }
@@ -74,9 +74,9 @@ fn thirteen_replaced_members_that_are_kept_alive_serve_nothing() {
 
     let new_signer = script.begin_attach(0);
     old_group.borrow_mut().push(new_signer);
-    for (slot, &founder) in founders.iter().enumerate() {
-        script.set_sender_route(writer, slot, founder);
-        script.set_sender_route(new_signer, slot, founder);
+    for (slot, &initial_member) in initial_members.iter().enumerate() {
+        script.set_sender_route(writer, slot, initial_member);
+        script.set_sender_route(new_signer, slot, initial_member);
     }
     script.copy_messages(match_kind(MessageKind::FetchReply));
     let (write, confirmation) = (script.begin_write(writer, SECTOR, V3), script.begin_confirm(writer));
@@ -84,8 +84,10 @@ fn thirteen_replaced_members_that_are_kept_alive_serve_nothing() {
     assert_eq!(script.read(new_signer, SECTOR), Unavailable);
     assert!(!script.is_committed(writer, write) && !script.is_confirmed(writer, confirmation));
     assert!(!script.is_attached(new_signer));
-    assert!(founders.iter().all(|&founder| script.get_status(founder).role == Role::Voter));
-    assert!(script.iter_held().any(|held| (held.from, held.to) == (founders[0], writer)));
+    assert!(
+        initial_members.iter().all(|&initial_member| script.get_status(initial_member).role == Role::Voter)
+    );
+    assert!(script.iter_held().any(|held| (held.from, held.to) == (initial_members[0], writer)));
 
     script.kill(new_signer);
     script.heal();
@@ -98,23 +100,24 @@ fn thirteen_replaced_members_that_are_kept_alive_serve_nothing() {
 fn a_write_that_is_one_ack_short_is_never_both_acknowledged_and_rolled_back() {
     for is_last_member_asked in [true, false] {
         let mut script = Script::start_with_all_spares();
-        let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
-        let last_member = founders[12];
+        let (writer, initial_members, version) =
+            (script.writer, script.initial_members.clone(), script.get_next_version());
+        let last_member = initial_members[12];
         script.hold_messages(move |envelope| envelope.to == last_member && carries_entry(envelope, version));
-        script.restrict_writer(writer, &founders[..7]);
+        script.restrict_writer(writer, &initial_members[..7]);
         script.drop_messages(move |envelope| {
             envelope.get_kind() == MessageKind::Record && [writer, last_member].contains(&envelope.to)
         });
         let token = script.begin_write(writer, SECTOR, V2);
         script.wait_until("seven members store the write", |cluster| {
-            cluster.get_status(founders[6]).last == version
+            cluster.get_status(initial_members[6]).last == version
         });
 
         // The ten promises include four holders if the last member is asked, and five if it is not.
         let absent = if is_last_member_asked {
-            founders[..3].to_vec()
+            initial_members[..3].to_vec()
         } else {
-            vec![founders[0], founders[1], last_member]
+            vec![initial_members[0], initial_members[1], last_member]
         };
         let partition =
             script.drop_messages(move |envelope| envelope.from != writer && absent.contains(&envelope.to));
@@ -137,10 +140,10 @@ fn a_write_that_is_one_ack_short_is_never_both_acknowledged_and_rolled_back() {
 #[test]
 fn sealed_members_answer_no_read_after_the_successors_record_is_decided() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let proposer = founders[12];
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let proposer = initial_members[12];
     let old_segment = script.get_record(0).segment;
-    let uninformed = [&founders[..12], &[writer]].concat();
+    let uninformed = [&initial_members[..12], &[writer]].concat();
     script.drop_messages(move |envelope| match envelope.get_kind() {
         MessageKind::Attach => envelope.to != proposer,
         MessageKind::Record | MessageKind::Accepted => uninformed.contains(&envelope.to),
@@ -151,7 +154,7 @@ fn sealed_members_answer_no_read_after_the_successors_record_is_decided() {
     script.wait_until("the successor's record is decided", |cluster| {
         cluster.get_record(0).segment > old_segment
     });
-    assert!(founders[..12].iter().all(|&member| script.get_status(member).is_sealed));
+    assert!(initial_members[..12].iter().all(|&member| script.get_status(member).is_sealed));
     assert_eq!(script.read(writer, SECTOR), Unavailable);
     script.heal();
     script.wait_until("the successor attaches", |cluster| cluster.is_attached(successor));

@@ -123,7 +123,7 @@ fn a_tombstone_is_readable_without_its_body() {
 #[test]
 fn a_tombstone_of_a_recovered_home_is_readable_while_a_further_member_is_dead() {
     let mut script = start_script(Geometry::STANDARD);
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     write_tombstone(&mut script);
     script.wait_until_at_rest();
     let joiners = Vec::from_iter((0..4).map(|slot| script.restart_member(0, slot)));
@@ -132,7 +132,7 @@ fn a_tombstone_of_a_recovered_home_is_readable_while_a_further_member_is_dead() 
     script.drop_messages(move |envelope| {
         receivers.contains(&envelope.to) && envelope.get_kind() == MessageKind::FetchReply
     });
-    script.order_recovery(0, &founders[..4]);
+    script.order_recovery(0, &initial_members[..4]);
     joiners.iter().for_each(|&joiner| script.wait_until_role(joiner, Role::Voter));
     script.kill(joiners[0]);
     assert_eq!(script.read(writer, SECTOR), Written(V2));
@@ -142,21 +142,21 @@ fn a_tombstone_of_a_recovered_home_is_readable_while_a_further_member_is_dead() 
 #[test]
 fn a_corrupt_header_that_catch_up_has_copied_is_never_returned() {
     let mut script = start_script(Geometry::CACHE);
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let outage = script.isolate(&founders[12..]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let outage = script.isolate(&initial_members[12..]);
     script.write(writer, SECTOR, V2);
     script.run_for(Duration::from_millis(100));
     script.kill(writer);
     script.declare_sector_lost(0, SECTOR);
     script.drop_messages(match_kind(MessageKind::Fetch));
-    for (index, &member) in founders[..12].iter().enumerate() {
+    for (index, &member) in initial_members[..12].iter().enumerate() {
         let corruption =
             if index < 8 { Corruption::FlipHeaderBit(5) } else { Corruption::FlipBit(SHARD_BIT) };
         script.corrupt(member, SECTOR, corruption);
     }
     script.remove_rule(outage);
     script.run_for(SETTLING_TIME);
-    assert_eq!(script.get_status(founders[12]).last, script.get_commit(0));
+    assert_eq!(script.get_status(initial_members[12]).last, script.get_commit(0));
     script.heal();
     script.writer = script.attach(0);
     let [StoredValue::Header(report)] = read_headers(&mut script, &[SECTOR])[..] else { panic!("no header") };
@@ -167,7 +167,7 @@ fn a_corrupt_header_that_catch_up_has_copied_is_never_returned() {
 fn catch_up_copies_the_headers_of_committed_and_provisional_writes() {
     for geometry in GEOMETRIES {
         let mut script = start_script(geometry);
-        let (writer, holders) = (script.writer, script.founders[1..].to_vec());
+        let (writer, holders) = (script.writer, script.initial_members[1..].to_vec());
         script.restrict_writer(writer, &holders);
         script.write(writer, SECTOR, V2);
         script.run_for(SETTLING_TIME);
@@ -185,7 +185,7 @@ fn catch_up_copies_the_headers_of_committed_and_provisional_writes() {
 fn a_successor_copies_the_headers_of_its_incumbent() {
     for geometry in GEOMETRIES {
         let mut script = start_script(geometry);
-        let incumbent = script.founders[0];
+        let incumbent = script.initial_members[0];
         let successor = script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Successor);
         script.wait_until("the successor is ready", |cluster| {
             cluster.get_prefill_status(successor).is_some_and(|status| status.stage == PrefillStage::Ready)
@@ -230,7 +230,7 @@ fn a_write_of_version_5_clears_the_header() {
         deliver_held_in_version(&mut script, 5, |_| true);
         script.remove_rule(writes);
         script.wait_until_stable(writer);
-        let mut cells = script.founders.iter().flat_map(|&member| list_shards(&script, member));
+        let mut cells = script.initial_members.iter().flat_map(|&member| list_shards(&script, member));
         assert!(cells.all(|held| held.sector.0 != SECTOR || held.header.is_none()));
         assert_report(
             &mut script,
@@ -269,7 +269,7 @@ fn has_headerless_sectors(script: &Script) -> bool {
 #[test]
 fn a_header_needs_a_read_quorum() {
     let mut script = start_script(Geometry::CACHE);
-    let (writer, receivers) = (script.writer, script.founders[..9].to_vec());
+    let (writer, receivers) = (script.writer, script.initial_members[..9].to_vec());
     script.restrict_writer(writer, &receivers);
     let token = script.begin_header_read(writer, SECTOR);
     script.wait_until("the read ends", |cluster| cluster.get_read_value(writer, token).is_some());
@@ -286,16 +286,16 @@ fn headers_survive_four_to_six_losses_beside_a_corrupt_header() {
         GEOMETRIES.into_iter().flat_map(|geometry| [4, 5, 6].map(|count| (geometry, count)))
     {
         let mut script = start_script(geometry);
-        let (writer, founders) = (script.writer, script.founders.clone());
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
         script.write(writer, SECTOR + 1, V3);
         script.wait_until_at_rest();
-        let partition = script.isolate(&founders[10..]);
+        let partition = script.isolate(&initial_members[10..]);
         script.write(writer, SECTOR, V2);
         script.kill(writer);
-        script.corrupt(founders[6], SECTOR + 1, Corruption::FlipHeaderBit(5));
+        script.corrupt(initial_members[6], SECTOR + 1, Corruption::FlipHeaderBit(5));
         let joiners = Vec::from_iter((0..loss_count).map(|slot| script.restart_member(0, slot)));
         script.remove_rule(partition);
-        script.order_recovery(0, &founders[..loss_count]);
+        script.order_recovery(0, &initial_members[..loss_count]);
         joiners.into_iter().for_each(|joiner| script.wait_until_role(joiner, Role::Voter));
         assert_all_members_have_one_header(&script);
         let writer = script.attach(0);

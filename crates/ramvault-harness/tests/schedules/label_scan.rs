@@ -35,7 +35,7 @@ fn has_headers(envelope: &Envelope) -> bool {
 #[test]
 fn a_scan_takes_the_headers_from_one_member_while_three_are_silent() {
     let mut script = start_cache_array();
-    let (writer, silent_members) = (script.writer, script.founders[..3].to_vec());
+    let (writer, silent_members) = (script.writer, script.initial_members[..3].to_vec());
     script.isolate(&silent_members);
     script.write(writer, SECTOR, V2);
     script.copy_messages(has_headers);
@@ -54,7 +54,7 @@ fn a_scan_gives_up_on_a_range_whose_headers_are_lost() {
 #[test]
 fn a_fenced_writer_scans_no_label_from_the_members_that_missed_its_successor() {
     let mut script = start_cache_array();
-    let (writer, stale_members) = (script.writer, script.founders[..3].to_vec());
+    let (writer, stale_members) = (script.writer, script.initial_members[..3].to_vec());
     let is_stale = move |node| node == writer || stale_members.contains(&node);
     script.drop_messages(move |envelope| is_stale(envelope.from) != is_stale(envelope.to));
     let successor = script.attach(0);

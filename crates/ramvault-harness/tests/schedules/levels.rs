@@ -48,8 +48,9 @@ fn seal_without_holder(mut script: Script, holder: NodeId) {
 /// A seal commits `V2` on a write quorum. The other members then store it without shards, at the record's `start`.
 fn run_undecoded_write_schedule(data_count: usize, parity_count: usize) {
     let mut script = start_with_geometry(data_count, parity_count);
-    let (writer, founders, geometry) = (script.writer, script.founders.clone(), script.get_config().geometry);
-    let (holders, laggards) = founders.split_at(geometry.write_quorum());
+    let (writer, initial_members, geometry) =
+        (script.writer, script.initial_members.clone(), script.get_config().geometry);
+    let (holders, laggards) = initial_members.split_at(geometry.write_quorum());
     let slow_holder = *holders.last().unwrap();
     script.orphan_write(writer, V2, holders);
     let replies = drop_kind_to(&mut script, MessageKind::CatchUpReply, laggards);
@@ -91,8 +92,8 @@ fn no_level_of_9_slots_counts_an_undecoded_write_of_an_earlier_segment() {
 #[test]
 fn no_swap_removes_the_holder_of_a_write_that_others_could_not_decode() {
     let mut script = start_with_geometry(4, 1);
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let (holders, laggards) = founders.split_at(3);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let (holders, laggards) = initial_members.split_at(3);
     let promise_requests = script.drop_messages(|envelope| {
         matches!(envelope.message.body, Body::PrefillReply { needs_promise: true, .. })
     });
@@ -112,7 +113,8 @@ fn no_swap_removes_the_holder_of_a_write_that_others_could_not_decode() {
     corrupt_all_shards(&mut script, &holders[..1]);
     script.remove_rule(replies);
     script.remove_rule(promise_requests);
-    script.wait_until("a member proposes the swap", |cluster| cluster.get_status(founders[1]).is_sealed);
+    script
+        .wait_until("a member proposes the swap", |cluster| cluster.get_status(initial_members[1]).is_sealed);
     script.run_for(SETTLING_TIME);
     assert!(!script.has_exceeded_limit(0));
     script.resume_service(Written(V2));
@@ -122,27 +124,27 @@ fn no_swap_removes_the_holder_of_a_write_that_others_could_not_decode() {
 #[test]
 fn no_level_counts_an_undecoded_spare_of_an_earlier_segment() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let holder = founders[7];
-    script.restrict_writer(writer, &founders[..9]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let holder = initial_members[7];
+    script.restrict_writer(writer, &initial_members[..9]);
     script.write(writer, SECTOR, V2);
     script.kill(writer);
-    let replies = drop_kind_to(&mut script, MessageKind::CatchUpReply, &founders[8..]);
+    let replies = drop_kind_to(&mut script, MessageKind::CatchUpReply, &initial_members[8..]);
     drop_kind_to(&mut script, MessageKind::Record, &[holder]);
     script.attach(0);
     script.isolate(&[holder]);
     script.run_for(Duration::from_millis(10));
-    corrupt_all_shards(&mut script, &founders[..3]);
+    corrupt_all_shards(&mut script, &initial_members[..3]);
     script.remove_rule(replies);
     seal_without_holder(script, holder);
 }
 
 /// Commits `V2` by a forced level that has the promise of slot 12, but not its shard. Returns that member.
 fn force_level_without_spares(script: &mut Script) -> NodeId {
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let holder = founders[12];
-    script.orphan_write(writer, V2, &founders);
-    for &member in &founders[..3] {
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let holder = initial_members[12];
+    script.orphan_write(writer, V2, &initial_members);
+    for &member in &initial_members[..3] {
         script.corrupt(member, SECTOR, Corruption::FlipLogBit(SHARD_BIT));
     }
     script.drop_messages(move |envelope| match envelope.get_kind() {
@@ -169,7 +171,7 @@ fn a_member_is_damaged_until_it_has_the_spare_that_a_forced_level_skipped() {
     let version = script.get_next_version();
     force_level_without_spares(&mut script);
     script.run_for(SETTLING_TIME);
-    for &member in &script.founders[3..12] {
+    for &member in &script.initial_members[3..12] {
         assert_eq!(script.get_member(member).progress().protected, version);
         assert_eq!(script.get_status(member).damaged_count, 1, "{member:?}");
     }
@@ -181,18 +183,18 @@ fn a_member_is_damaged_until_it_has_the_spare_that_a_forced_level_skipped() {
 fn a_detected_corrupt_provisional_cell_counts_as_damage_until_it_is_rebuilt() {
     for delayed_kind in [MessageKind::Accept, MessageKind::FetchReply] {
         let mut script = Script::start_with(omit_spares);
-        let (writer, founders) = (script.writer, script.founders.clone());
-        script.orphan_write(writer, V2, &founders);
-        script.corrupt(founders[0], SECTOR, Corruption::FlipLogBit(SHARD_BIT));
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
+        script.orphan_write(writer, V2, &initial_members);
+        script.corrupt(initial_members[0], SECTOR, Corruption::FlipLogBit(SHARD_BIT));
         let delay = script.hold_messages(match_kind(delayed_kind));
         script.run_for(SETTLING_TIME);
-        let status = script.get_status(founders[0]);
+        let status = script.get_status(initial_members[0]);
         assert!(status.counters.bad_tags > 0 && status.damaged_count == 1, "{delayed_kind:?}");
 
         script.release(delay);
         script.run_for(SETTLING_TIME);
-        assert!(script.get_down_slots(0).is_empty() && !script.get_member(founders[0]).is_damaged());
-        founders[1..4].iter().for_each(|&member| script.kill(member));
+        assert!(script.get_down_slots(0).is_empty() && !script.get_member(initial_members[0]).is_damaged());
+        initial_members[1..4].iter().for_each(|&member| script.kill(member));
         script.resume_service(Written(V2));
     }
 }
@@ -202,10 +204,10 @@ fn a_detected_corrupt_provisional_cell_counts_as_damage_until_it_is_rebuilt() {
 #[should_panic(expected = "10 voters answer, but the signer has not attached")]
 fn an_undecodable_write_and_three_silent_holders_do_not_block_an_attach() {
     let mut script = Script::start_with_all_spares();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    script.orphan_write(writer, V2, &founders[..8]);
-    script.isolate(&founders[..3]);
-    corrupt_all_shards(&mut script, &founders[3..4]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    script.orphan_write(writer, V2, &initial_members[..8]);
+    script.isolate(&initial_members[..3]);
+    corrupt_all_shards(&mut script, &initial_members[3..4]);
     let successor = script.begin_attach(0);
     script.run_for(Duration::from_secs(60));
     assert!(script.is_attached(successor), "10 voters answer, but the signer has not attached");
@@ -217,9 +219,9 @@ fn an_undecodable_write_and_three_silent_holders_do_not_block_an_attach() {
 fn a_seal_that_waits_for_three_silent_members_keeps_the_value_that_only_they_can_tell() {
     for is_acknowledged in [false, true] {
         let mut script = Script::start_with_all_spares();
-        let (writer, founders) = (script.writer, script.founders.clone());
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
         let version = script.get_next_version();
-        let holders = founders[if is_acknowledged { 0..8 } else { 3..8 }].to_vec();
+        let holders = initial_members[if is_acknowledged { 0..8 } else { 3..8 }].to_vec();
         script.drop_messages(move |envelope| {
             carries_entry(envelope, version) && !holders.contains(&envelope.to)
         });
@@ -230,8 +232,8 @@ fn a_seal_that_waits_for_three_silent_members_keeps_the_value_that_only_they_can
         script.run_for(Duration::from_millis(1));
         assert_eq!(script.is_committed(writer, token), is_acknowledged);
         script.kill(writer);
-        script.isolate(&founders[..3]);
-        script.corrupt(founders[3], SECTOR, Corruption::FlipLogBit(SHARD_BIT));
+        script.isolate(&initial_members[..3]);
+        script.corrupt(initial_members[3], SECTOR, Corruption::FlipLogBit(SHARD_BIT));
         script.begin_attach(0);
         script.run_for(Duration::from_secs(60));
         script.heal();
@@ -253,9 +255,9 @@ fn wait_until_backoff_starts(script: &mut Script, member: NodeId) {
 
 /// Kills the writer and 3 members, and requires an attach in half of the longest backoff.
 fn attach_with_read_quorum(script: &mut Script) {
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     script.kill(writer);
-    founders[..3].iter().for_each(|&member| script.kill(member));
+    initial_members[..3].iter().for_each(|&member| script.kill(member));
     let successor = script.begin_attach(0);
     script.run_for(Duration::from_millis(500));
     assert!(script.is_attached(successor), "the level waits for the backoff of a catch-up");
@@ -266,16 +268,19 @@ fn attach_with_read_quorum(script: &mut Script) {
 #[test]
 fn a_level_shortens_the_backoff_that_an_undecodable_entry_has_left() {
     let mut script = Script::start_with(omit_spares);
-    let (writer, version, founders) = (script.writer, script.get_next_version(), script.founders.clone());
+    let (writer, version, initial_members) =
+        (script.writer, script.get_next_version(), script.initial_members.clone());
     let entry = script.hold_messages(move |envelope| carries_entry(envelope, version));
     script.begin_write(writer, SECTOR, V2);
     script.run_for(Duration::from_millis(1));
-    let (early_primaries, late_primaries): (Vec<_>, Vec<_>) =
-        script.remove_rule(entry).into_iter().partition(|envelope| founders[5..].contains(&envelope.to));
+    let (early_primaries, late_primaries): (Vec<_>, Vec<_>) = script
+        .remove_rule(entry)
+        .into_iter()
+        .partition(|envelope| initial_members[5..].contains(&envelope.to));
     early_primaries.into_iter().for_each(|envelope| script.deliver(envelope));
-    script.restrict_writer(writer, &founders[5..]);
+    script.restrict_writer(writer, &initial_members[5..]);
     script.drop_messages(move |envelope| carries_entry(envelope, version));
-    wait_until_backoff_starts(&mut script, founders[12]);
+    wait_until_backoff_starts(&mut script, initial_members[12]);
     assert_eq!(script.count_holders(version), 8);
     late_primaries.into_iter().for_each(|envelope| script.deliver(envelope));
     assert_eq!(script.count_holders(version), SLOT_COUNT);
@@ -288,7 +293,7 @@ fn a_level_asks_again_at_once_when_stable_shortens_its_range() {
     use ramvault_protocol::message::Body;
 
     let mut script = Script::start();
-    let (writer, member) = (script.writer, script.founders[12]);
+    let (writer, member) = (script.writer, script.initial_members[12]);
     script.hold_messages(move |envelope| {
         envelope.to == member
             && (envelope.get_kind() == MessageKind::Status

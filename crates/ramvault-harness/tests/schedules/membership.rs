@@ -14,10 +14,10 @@ use crate::script::*;
 #[test]
 fn two_clones_shown_to_different_halves_get_the_slot_once() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let clones = [script.restart_member(0, 5), script.start_clone(0, 5, FIRST_RELEASE)];
-    let partitions =
-        [(clones[0], founders[7..].to_vec()), (clones[1], founders[..7].to_vec())].map(|(clone, hidden)| {
+    let partitions = [(clones[0], initial_members[7..].to_vec()), (clones[1], initial_members[..7].to_vec())]
+        .map(|(clone, hidden)| {
             script.drop_messages(move |envelope| {
                 envelope.involves_any(&[clone]) && envelope.involves_any(&hidden)
             })
@@ -43,7 +43,7 @@ fn two_clones_shown_to_different_halves_get_the_slot_once() {
     let acks = script.copy_messages(match_kind(MessageKind::Ack));
     let token = script.begin_write(writer, SECTOR, V2);
     script.run_for(Duration::from_millis(1));
-    script.deliver_held(|held| founders[7..].contains(&held.to));
+    script.deliver_held(|held| initial_members[7..].contains(&held.to));
     for entry in script.take_held(|held| held.to == winner) {
         script.deliver(Envelope { to: loser, ..entry.clone() });
         script.deliver(entry);
@@ -66,11 +66,11 @@ fn two_clones_shown_to_different_halves_get_the_slot_once() {
 fn thirteen_blank_enclaves_refuse_instead_of_serving_empty_sectors() {
     for is_real_array_alive in [false, true] {
         let mut script = Script::start();
-        let (writer, founders) = (script.writer, script.founders.clone());
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
         script.kill(writer);
-        script.isolate(&founders);
+        script.isolate(&initial_members);
         if !is_real_array_alive {
-            founders.iter().for_each(|&founder| script.kill(founder));
+            initial_members.iter().for_each(|&initial_member| script.kill(initial_member));
         }
         let blanks = Vec::from_iter((0..SLOT_COUNT).map(|slot| script.start_member(0, slot)));
         let successor = script.begin_attach(0);
@@ -92,7 +92,10 @@ fn thirteen_blank_enclaves_refuse_instead_of_serving_empty_sectors() {
 
         if is_real_array_alive {
             blanks.into_iter().chain([successor]).for_each(|node| script.kill(node));
-            founders.iter().enumerate().for_each(|(slot, &founder)| script.set_route(0, slot, founder));
+            initial_members
+                .iter()
+                .enumerate()
+                .for_each(|(slot, &initial_member)| script.set_route(0, slot, initial_member));
             script.resume_service(Written(V1));
         }
     }
@@ -109,9 +112,9 @@ fn find_proposed_record(script: &Script, proposer: NodeId) -> Option<Arc<Record>
 #[test]
 fn overlapping_replacements_leave_one_membership_history() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
+    let initial_members = script.initial_members.clone();
     let old_record = script.get_record(0).clone();
-    let proposers = [founders[2], founders[12]];
+    let proposers = [initial_members[2], initial_members[12]];
     script.drop_messages(move |envelope| {
         let is_other_proposer =
             envelope.get_kind() == MessageKind::Probe && !proposers.contains(&envelope.from);
@@ -123,7 +126,7 @@ fn overlapping_replacements_leave_one_membership_history() {
     for (slot, proposer) in proposers.into_iter().enumerate() {
         // Each proposer knows of one joiner, and still hears the member that the other one replaces.
         let joiner = script.start_member(0, slot);
-        let replaced = founders[slot];
+        let replaced = initial_members[slot];
         script.drop_messages(move |envelope| {
             (envelope.from == joiner && envelope.to != proposer)
                 || (envelope.from, envelope.to) == (replaced, proposer)
@@ -144,14 +147,14 @@ fn overlapping_replacements_leave_one_membership_history() {
     }
 
     // With its joiner, the first side has 8 members of its own proposal's list.
-    let first_side = [&founders[1..8], &joiners[..1]].concat();
+    let first_side = [&initial_members[1..8], &joiners[..1]].concat();
     script.isolate(&first_side);
     script.set_clock_frozen(proposers[0], false);
     script.deliver_held(|held| first_side.contains(&held.from) == first_side.contains(&held.to));
     script.run_for(SETTLING_TIME);
     assert_eq!(script.get_record(0), &old_record);
 
-    founders[..2].iter().for_each(|&replaced| script.kill(replaced));
+    initial_members[..2].iter().for_each(|&replaced| script.kill(replaced));
     script.heal();
     script.wait_until("a record is decided", |cluster| cluster.get_record(0) != &old_record);
     assert!(proposals.contains(script.get_record(0)));
@@ -163,23 +166,23 @@ fn overlapping_replacements_leave_one_membership_history() {
 #[test]
 fn service_resumes_after_a_handover_that_half_the_array_missed() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     script.write(writer, SECTOR, V2);
-    let uninformed = founders[7..].to_vec();
+    let uninformed = initial_members[7..].to_vec();
     script.drop_messages(move |envelope| {
         envelope.get_kind() == MessageKind::Record && uninformed.contains(&envelope.to)
     });
-    let old_member = founders[0];
+    let old_member = initial_members[0];
     script.drop_messages(move |envelope| envelope.from == old_member);
     let replacement = script.start_member(0, 0);
     script.wait_until_role(replacement, Role::Refilling);
     assert_eq!(script.get_status(old_member).role, Role::Retired);
 
     // The first of the two is the proposer.
-    [writer, founders[1], founders[2]].into_iter().for_each(|node| script.kill(node));
+    [writer, initial_members[1], initial_members[2]].into_iter().for_each(|node| script.kill(node));
     script.run_for(SETTLING_TIME);
     assert!(
-        founders[7..].iter().all(|&node| script
+        initial_members[7..].iter().all(|&node| script
             .get_status(node)
             .record
             .find_slot(old_member.get_key())
@@ -215,7 +218,7 @@ fn a_successor_at_the_candidate_cap_does_not_exclude_a_standby() {
     let mut script = Script::start_with(|config| config.member.limits.candidates = 1);
     script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Successor);
     script.run_for(SETTLING_TIME);
-    script.founders.clone()[10..].iter().for_each(|&member| script.kill(member));
+    script.initial_members.clone()[10..].iter().for_each(|&member| script.kill(member));
     let standby = script.start_candidate(0, 12, FIRST_RELEASE, PrefillKind::Standby);
     script.wait_until_role(standby, Role::Voter);
 }

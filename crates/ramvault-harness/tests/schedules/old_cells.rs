@@ -10,12 +10,12 @@ fn copy_cells(script: &mut Script, members: &[NodeId]) -> Vec<Vec<u8>> {
     members.iter().map(|&member| script.copy_cell(member, SECTOR)).collect()
 }
 
-/// Puts `cells` into the tables of the first founders, and returns what a new signer reads.
+/// Puts `cells` into the tables of the first initial members, and returns what a new signer reads.
 fn read_after_replacing_cells(script: &mut Script, cells: Vec<Vec<u8>>) -> ReadValue {
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     script.declare_sector_lost(0, SECTOR);
     script.kill(writer);
-    for (member, cell) in founders.into_iter().zip(cells) {
+    for (member, cell) in initial_members.into_iter().zip(cells) {
         script.corrupt(member, SECTOR, Corruption::Replace(cell));
     }
     let successor = script.attach(0);
@@ -42,8 +42,8 @@ fn zeroed_cells_are_not_read_as_never_written() {
 fn old_cells_on_ten_members_do_not_roll_a_sector_back() {
     for member_count in [10, SLOT_COUNT] {
         let mut script = Script::start();
-        let (writer, founders) = (script.writer, script.founders.clone());
-        let old_cells = copy_cells(&mut script, &founders[..member_count]);
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
+        let old_cells = copy_cells(&mut script, &initial_members[..member_count]);
         script.write(writer, SECTOR, V2);
         script.wait_until_at_rest();
         assert_eq!(read_after_replacing_cells(&mut script, old_cells), Corrupt);
@@ -56,12 +56,12 @@ fn old_cells_on_ten_members_do_not_roll_a_sector_back() {
 fn old_cells_put_over_provisional_cells_do_not_roll_a_sector_back() {
     for is_zeroed in [false, true] {
         let mut script = Script::start();
-        let (writer, founders) = (script.writer, script.founders.clone());
-        let mut old_cells = copy_cells(&mut script, &founders);
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
+        let mut old_cells = copy_cells(&mut script, &initial_members);
         old_cells.iter_mut().filter(|_| is_zeroed).for_each(|cell| cell.fill(0));
         script.declare_sector_lost(0, SECTOR);
         script.write(writer, SECTOR, V2);
-        for (&member, cell) in founders.iter().zip(&old_cells) {
+        for (&member, cell) in initial_members.iter().zip(&old_cells) {
             assert_eq!(script.get_status(member).provisional_count, 1);
             script.corrupt(member, SECTOR, Corruption::ReplaceLog(cell.clone()));
         }
@@ -75,7 +75,7 @@ fn old_cells_put_over_provisional_cells_do_not_roll_a_sector_back() {
 #[test]
 fn a_cell_that_missed_a_write_while_damaged_stays_invalid() {
     let mut script = Script::start();
-    let member = script.founders[0];
+    let member = script.initial_members[0];
     let old_cell = script.copy_cell(member, SECTOR);
     script.deliver_late_write_over_damage(member);
 
@@ -90,7 +90,7 @@ fn a_cell_that_missed_a_write_while_damaged_stays_invalid() {
 #[test]
 fn the_cell_of_an_earlier_discard_is_detected_by_its_counter() {
     let mut script = Script::start();
-    let (writer, member) = (script.writer, script.founders[0]);
+    let (writer, member) = (script.writer, script.initial_members[0]);
     let mut cells = Vec::new();
     for _ in 0..2 {
         script.begin_batch(writer, &[(SECTOR, None)]);

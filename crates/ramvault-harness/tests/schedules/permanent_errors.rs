@@ -23,14 +23,16 @@ fn start_probe(cluster: &mut Cluster) -> NodeId {
 #[test]
 fn cells_that_were_damaged_at_different_times_do_not_make_a_sector_corrupt() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let slow_members = [founders[2], founders[3]];
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let slow_members = [initial_members[2], initial_members[3]];
     let requests =
         script.hold_messages(move |envelope| envelope.from == writer && slow_members.contains(&envelope.to));
-    founders[..2].iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    initial_members[..2]
+        .iter()
+        .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
     let read = script.begin_read(writer, SECTOR);
     script.wait_until("the first two cells are repaired", |cluster| {
-        founders[..2].iter().all(|&member| cluster.get_status(member).counters.repairs == 1)
+        initial_members[..2].iter().all(|&member| cluster.get_status(member).counters.repairs == 1)
     });
     slow_members.iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
     script.release(requests);
@@ -45,11 +47,11 @@ fn reads_of_lost_sectors_do_not_block_an_intact_one_while_a_member_is_silent() {
     for damaged_count in [3, 4] {
         const LOST_COUNT: u32 = 20;
         let mut script = Script::start_with(|config| config.sector_counts = vec![LOST_COUNT + 1]);
-        let (writer, founders) = (script.writer, script.founders.clone());
-        script.isolate(&founders[12..]);
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
+        script.isolate(&initial_members[12..]);
         let mut reads = Vec::new();
         for sector in 0..LOST_COUNT {
-            for &member in &founders[..damaged_count] {
+            for &member in &initial_members[..damaged_count] {
                 script.corrupt(member, sector, Corruption::FlipBit(SHARD_BIT));
             }
             reads.push(script.begin_read(writer, sector));
@@ -131,7 +133,7 @@ fn probe_after_three_restarts(script: &mut Script, connected_member: Option<Node
 fn an_array_that_delayed_refill_replies_restore_is_not_reported_as_lost() {
     for has_second_joiner in [false, true] {
         let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
-        let range_count = script.get_status(script.founders[0]).range_count;
+        let range_count = script.get_status(script.initial_members[0]).range_count;
         let (joiner, replies) = script.pause_refill(0, if has_second_joiner { 0 } else { range_count - 1 });
         // A session delivers in order.
         let later_replies = script.hold_messages(move |envelope| {
@@ -151,7 +153,7 @@ fn an_array_that_delayed_refill_replies_restore_is_not_reported_as_lost() {
 fn a_loss_at_the_first_or_last_range_of_a_refill_is_reported() {
     for is_last_range in [false, true] {
         let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
-        let range_count = script.get_status(script.founders[0]).range_count;
+        let range_count = script.get_status(script.initial_members[0]).range_count;
         script.pause_refill(0, if is_last_range { range_count - 1 } else { 0 });
         assert!(probe_after_three_restarts(&mut script, None), "is_last_range: {is_last_range}");
     }
@@ -161,7 +163,7 @@ fn a_loss_at_the_first_or_last_range_of_a_refill_is_reported() {
 fn a_joiner_is_not_lost_while_a_decoder_has_a_session_with_a_dead_member() {
     let mut script = Script::start();
     script.pause_refill(0, 0);
-    let decoder = script.founders[1];
+    let decoder = script.initial_members[1];
     assert!(!probe_after_three_restarts(&mut script, Some(decoder)));
 }
 
@@ -169,7 +171,7 @@ fn a_joiner_is_not_lost_while_a_decoder_has_a_session_with_a_dead_member() {
 #[test]
 fn an_array_that_the_replies_of_a_silent_decoder_restore_is_not_reported_as_lost() {
     let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
-    let decoder = script.founders[1];
+    let decoder = script.initial_members[1];
     script
         .drop_messages(move |envelope| envelope.get_kind() == MessageKind::Refill && envelope.to != decoder);
     let (joiner, replies) = script.pause_refill(0, 0);
@@ -186,9 +188,9 @@ fn an_array_that_the_replies_of_a_silent_decoder_restore_is_not_reported_as_lost
 #[test]
 fn an_array_that_the_open_gathers_of_a_silent_decoder_restore_is_not_reported_as_lost() {
     let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
-    let (founders, range_count) =
-        (script.founders.clone(), script.get_status(script.founders[0]).range_count);
-    let (decoder, first_range) = (founders[9], range_count - range_count / 4);
+    let (initial_members, range_count) =
+        (script.initial_members.clone(), script.get_status(script.initial_members[0]).range_count);
+    let (decoder, first_range) = (initial_members[9], range_count - range_count / 4);
     let joiner = script.restart_member(0, 0);
     script.drop_messages(move |envelope| {
         matches!(envelope.message.body, Body::Refill { range, .. } if range >= first_range)
@@ -196,7 +198,7 @@ fn an_array_that_the_open_gathers_of_a_silent_decoder_restore_is_not_reported_as
     });
     let requests = script.hold_messages(move |envelope| {
         matches!(&envelope.message.body, Body::Fetch(fetch) if fetch.sectors.first().is_some_and(|sector| sector.0 >= 128 * first_range))
-            && !founders[10..].contains(&envelope.to)
+            && !initial_members[10..].contains(&envelope.to)
     });
     script.wait_until("only those ranges are missing", |cluster| {
         cluster.get_status(joiner).refilled_range_count == first_range
@@ -220,17 +222,17 @@ fn an_array_that_the_open_gathers_of_a_silent_decoder_restore_is_not_reported_as
 /// `has_shards`. Returns the messages that all other nodes get, and whether a loss is reported once it has returned.
 fn run_with_silent_decoder(has_shards: bool) -> (Vec<(NodeId, NodeId, Message)>, bool) {
     let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
-    let founders = script.founders.clone();
-    let (decoder, range_count) = (founders[9], script.get_status(founders[0]).range_count);
+    let initial_members = script.initial_members.clone();
+    let (decoder, range_count) = (initial_members[9], script.get_status(initial_members[0]).range_count);
     let last_range = range_count - 1;
     let joiner = script.restart_member(0, 0);
     script.drop_messages(
         move |envelope| matches!(envelope.message.body, Body::Refill { range, .. } if range >= last_range),
     );
-    let restarted = founders[10..].to_vec();
+    let restarted = initial_members[10..].to_vec();
     let requests = script.hold_messages(move |envelope| {
         matches!(&envelope.message.body, Body::Fetch(fetch) if fetch.sectors.first().is_some_and(|sector| sector.0 >= 128 * last_range))
-            && !founders[10..].contains(&envelope.to)
+            && !initial_members[10..].contains(&envelope.to)
     });
     script.wait_until("only that range is missing", |cluster| {
         cluster.get_status(joiner).refilled_range_count == last_range

@@ -39,7 +39,7 @@ impl Script {
 
     /// Repeats the request as a host does, and returns whether the incumbent of `slot` has left.
     fn request_handovers(&mut self, slot: usize, margin: u8) -> bool {
-        let incumbent = self.founders[slot];
+        let incumbent = self.initial_members[slot];
         (0..8).any(|_| {
             self.request_handover(incumbent, margin);
             self.run_until(Duration::from_secs(1), |cluster| !cluster.is_alive(incumbent))
@@ -71,7 +71,7 @@ impl Script {
 #[test]
 fn a_handover_under_writes_takes_no_slot_down_and_decodes_nothing() {
     let mut script = Script::start();
-    let (writer, incumbent) = (script.writer, script.founders[0]);
+    let (writer, incumbent) = (script.writer, script.initial_members[0]);
     let (successor, rule) = script.pause_prefill(0, Successor);
     assert!(!script.request_handovers(0, 2), "the incumbent must wait for its successor");
     // Of each kind of write, one goes to a copied range and one to a range whose old reply is still held.
@@ -100,7 +100,7 @@ fn a_handover_under_writes_takes_no_slot_down_and_decodes_nothing() {
 #[test]
 fn three_members_may_die_at_the_moment_of_a_swap_although_the_successor_lags() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let successor = script.add_candidate(0, Successor);
     script.wait_until_stage(successor, PrefillStage::Ready);
     let lag = script.drop_messages(move |envelope| {
@@ -110,18 +110,18 @@ fn three_members_may_die_at_the_moment_of_a_swap_although_the_successor_lags() {
     // The write commits with one shard in every slot, and only 7 others and the incumbent can level.
     script.write(writer, SECTOR, V2);
     script.kill(writer);
-    let slow_voters = founders[8..].to_vec();
+    let slow_voters = initial_members[8..].to_vec();
     let delay = script.drop_messages(move |envelope| {
         envelope.get_kind() == MessageKind::Level && slow_voters.contains(&envelope.to)
     });
-    script.request_handover(founders[0], 0);
+    script.request_handover(initial_members[0], 0);
     script.run_for(Duration::from_millis(50));
-    assert!(script.get_status(founders[0]).is_sealed && script.is_alive(founders[0]));
+    assert!(script.get_status(initial_members[0]).is_sealed && script.is_alive(initial_members[0]));
     script.remove_rule(delay);
     assert!(script.request_handovers(0, 0));
     script.finish_swap(successor);
     assert!(script.get_status(successor).last < script.get_commit(0));
-    founders[1..4].iter().for_each(|&member| script.kill(member));
+    initial_members[1..4].iter().for_each(|&member| script.kill(member));
     script.remove_rule(lag);
     script.resume_service(Written(V2));
 }
@@ -155,7 +155,7 @@ fn erasure_waits_for_a_successor_and_a_dropped_one_wipes_itself() {
 #[test]
 fn a_hold_does_not_expire_during_the_seal_that_lists_its_candidate() {
     let mut script = Script::start();
-    let (writer, incumbent) = (script.writer, script.founders[0]);
+    let (writer, incumbent) = (script.writer, script.initial_members[0]);
     let successor = script.add_candidate(0, Successor);
     script.wait_until_stage(successor, PrefillStage::Ready);
     script.drop_messages(move |envelope| {
@@ -180,15 +180,15 @@ fn a_hold_does_not_expire_during_the_seal_that_lists_its_candidate() {
 #[test]
 fn a_handover_needs_the_margin() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
-    script.kill(founders[12]);
+    let initial_members = script.initial_members.clone();
+    script.kill(initial_members[12]);
     let successor = script.add_candidate(0, Successor);
     script.wait_until_stage(successor, PrefillStage::Ready);
     let segment = script.get_record(0).segment;
     assert!(!script.request_handovers(0, 2));
     let expected = LeaveRefusal { voter_count: 11, required_count: 12 };
     assert_eq!(
-        (script.get_status(founders[0]).leave_refusal, script.get_record(0).segment),
+        (script.get_status(initial_members[0]).leave_refusal, script.get_record(0).segment),
         (Some(expected), segment)
     );
     assert!(script.request_handovers(0, 1));
@@ -216,7 +216,7 @@ fn an_incumbent_stays_if_its_ready_successor_dies_or_is_withdrawn() {
 #[test]
 fn a_candidate_that_has_promised_stays_until_the_next_record_although_its_proposer_dies() {
     let mut script = Script::start();
-    let incumbent = script.founders[0];
+    let incumbent = script.initial_members[0];
     let successor = script.add_candidate(0, Successor);
     script.wait_until_stage(successor, PrefillStage::Ready);
     script.drop_messages(move |envelope| {
@@ -234,7 +234,7 @@ fn a_candidate_that_has_promised_stays_until_the_next_record_although_its_propos
 #[test]
 fn a_successor_decodes_the_rest_if_the_incumbent_dies() {
     let mut script = Script::start();
-    let (writer, incumbent) = (script.writer, script.founders[0]);
+    let (writer, incumbent) = (script.writer, script.initial_members[0]);
     let (successor, rule) = script.pause_prefill(0, Successor);
     script.kill(incumbent);
     script.remove_rule(rule);
@@ -261,7 +261,7 @@ fn of_two_successors_one_votes_and_the_other_wipes_itself() {
 #[test]
 fn a_successor_repairs_a_damaged_cell_before_the_swap_and_the_scrub_finds_a_wrong_shard_after_it() {
     let mut script = Script::start_with(|config| config.member.scrub_period = Duration::from_secs(20));
-    let incumbent = script.founders[0];
+    let incumbent = script.initial_members[0];
     let rule = script.drop_messages(move |envelope| {
         envelope.to == incumbent && envelope.get_kind() == MessageKind::FetchReply
     });
@@ -302,8 +302,8 @@ fn a_successor_waits_for_its_share_of_the_repair_budget_and_holds_nothing_back_m
 fn a_partition_that_standbys_healed_and_three_crashes_lose_nothing() {
     for swap_count in 1..=3 {
         let mut script = Script::start();
-        let (writer, founders) = (script.writer, script.founders.clone());
-        script.isolate(&founders[..3]);
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
+        script.isolate(&initial_members[..3]);
         let standbys = [0, 1, 2].map(|slot| script.add_candidate(slot, Standby));
         script.write(writer, SECTOR, V2);
         script.wait_until("a record has swapped enough slots", |cluster| {
@@ -316,8 +316,11 @@ fn a_partition_that_standbys_healed_and_three_crashes_lose_nothing() {
         script.kill_last_slots();
         script.heal();
         script.run_for(SETTLING_TIME);
-        for (founder, standby) in founders.into_iter().zip(standbys) {
-            assert_ne!(script.get_record(0).find_slot(founder.get_key()).is_some(), script.is_alive(standby));
+        for (initial_member, standby) in initial_members.into_iter().zip(standbys) {
+            assert_ne!(
+                script.get_record(0).find_slot(initial_member.get_key()).is_some(),
+                script.is_alive(standby)
+            );
             if script.is_alive(standby) {
                 script.finish_swap(standby);
             }
@@ -330,7 +333,7 @@ fn a_partition_that_standbys_healed_and_three_crashes_lose_nothing() {
 #[test]
 fn a_standby_gets_no_shard_while_the_incumbent_answers_and_wipes_itself_if_that_returns() {
     let mut script = Script::start();
-    let incumbent = script.founders[0];
+    let incumbent = script.initial_members[0];
     let standby = script.add_candidate(0, Standby);
     script.run_for(SETTLING_TIME);
     let status = script.get_prefill_status(standby).unwrap();
@@ -349,7 +352,7 @@ fn a_standby_gets_no_shard_while_the_incumbent_answers_and_wipes_itself_if_that_
 #[test]
 fn the_delayed_offer_of_a_standby_that_has_wiped_itself_replaces_nobody() {
     let mut script = Script::start();
-    let incumbent = script.founders[0];
+    let incumbent = script.initial_members[0];
     let partition = script.isolate(&[incumbent]);
     let offers = script.hold_messages(
         |envelope| matches!(envelope.message.body, Body::Prefill(request) if request.stage == PrefillStage::Ready),
@@ -371,9 +374,9 @@ fn the_delayed_offer_of_a_standby_that_has_wiped_itself_replaces_nobody() {
 #[test]
 fn a_standby_does_not_give_up_a_sector_that_only_the_silent_incumbent_can_complete() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
-    let partition = script.isolate(&founders[..1]);
-    founders[10..]
+    let initial_members = script.initial_members.clone();
+    let partition = script.isolate(&initial_members[..1]);
+    initial_members[10..]
         .iter()
         .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(FIRST_SHARD_BIT)));
     let standby = script.add_candidate(0, Standby);
@@ -398,7 +401,7 @@ fn a_seal_decodes_no_spares_while_a_successor_holds_many_writes_above_stable() {
         let stable = script.get_commit(0);
         (0..write_count).for_each(|_| script.write(writer, SECTOR, V2));
         script.attach(0);
-        assert_eq!(script.get_status(script.founders[1]).stable, stable);
+        assert_eq!(script.get_status(script.initial_members[1]).stable, stable);
         assert_eq!(script.sum_counter(|counters| counters.late_spares), 0, "write_count {write_count}");
     }
 }
@@ -407,7 +410,7 @@ fn a_seal_decodes_no_spares_while_a_successor_holds_many_writes_above_stable() {
 fn a_standby_joins_a_vacant_slot_at_once() {
     let mut script = Script::start();
     let standby = script.add_candidate(0, Standby);
-    let incumbent = script.founders[0];
+    let incumbent = script.initial_members[0];
     script.request_leave(incumbent, 2, SlotSet::default());
     script.wait_until_role(standby, Role::Refilling);
     script.finish_swap(standby);
@@ -417,16 +420,16 @@ fn a_standby_joins_a_vacant_slot_at_once() {
 #[test]
 fn an_incumbent_stays_until_the_record_that_replaces_it_would_survive_three_crashes() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
+    let initial_members = script.initial_members.clone();
     let successor = script.add_candidate(0, Successor);
     script.wait_until_stage(successor, PrefillStage::Ready);
-    let informed = founders[10..].to_vec();
+    let informed = initial_members[10..].to_vec();
     let rule = script.drop_messages(move |envelope| {
         envelope.get_kind() == MessageKind::Record
-            && envelope.to != founders[0]
+            && envelope.to != initial_members[0]
             && !informed.contains(&envelope.to)
     });
-    let (incumbent, segment) = (script.founders[0], script.get_record(0).segment);
+    let (incumbent, segment) = (script.initial_members[0], script.get_record(0).segment);
     script.request_handover(incumbent, 2);
     script.wait_until("the record is decided", |cluster| cluster.get_record(0).segment > segment);
     script.run_for(Duration::from_millis(5));
@@ -441,7 +444,7 @@ fn an_incumbent_stays_until_the_record_that_replaces_it_would_survive_three_cras
 #[test]
 fn a_successor_whose_hold_has_expired_is_not_listed_until_it_has_reached_the_new_one() {
     let mut script = Script::start();
-    let (writer, laggard) = (script.writer, script.founders[12]);
+    let (writer, laggard) = (script.writer, script.initial_members[12]);
     let successor = script.add_candidate(0, Successor);
     script.wait_until_stage(successor, PrefillStage::Ready);
     script.isolate(&[laggard]);
@@ -463,7 +466,7 @@ fn a_successor_whose_hold_has_expired_is_not_listed_until_it_has_reached_the_new
 fn a_distant_candidate_takes_one_seal_and_delays_no_commit() {
     for kind in [Successor, Standby] {
         let mut script = Script::start();
-        let (incumbent, segment) = (script.founders[0], script.get_record(0).segment);
+        let (incumbent, segment) = (script.initial_members[0], script.get_record(0).segment);
         if kind == Standby {
             script.kill(incumbent);
         }
@@ -473,7 +476,7 @@ fn a_distant_candidate_takes_one_seal_and_delays_no_commit() {
         for _ in 0..100 {
             script.request_handover(incumbent, 2);
             script.run_for(Duration::from_millis(100));
-            sealed_count += usize::from(script.get_status(script.founders[1]).is_sealed);
+            sealed_count += usize::from(script.get_status(script.initial_members[1]).is_sealed);
             script.deliver_held(|_| true);
         }
         assert_eq!((script.get_record(0).segment, sealed_count), (segment.next(), 0));
@@ -486,7 +489,7 @@ fn a_distant_candidate_takes_one_seal_and_delays_no_commit() {
 #[test]
 fn a_candidate_that_its_earlier_join_has_listed_refills_before_it_votes() {
     let mut script = Script::start();
-    let incumbent = script.founders[0];
+    let incumbent = script.initial_members[0];
     let joins = script.hold_messages(match_kind(MessageKind::Join));
     let candidate = script.start_clone(0, 0, FIRST_RELEASE);
     script.run_for(Duration::from_millis(1));
@@ -511,12 +514,13 @@ fn a_candidate_that_its_earlier_join_has_listed_refills_before_it_votes() {
 #[test]
 fn a_standbys_ranges_are_as_new_as_its_base() {
     let mut script = Script::start_with(|config| config.member.orphan_timeout = SETTLING_TIME);
-    let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
-    script.isolate(&founders[..1]);
-    let informed = founders[12];
+    let (writer, initial_members, version) =
+        (script.writer, script.initial_members.clone(), script.get_next_version());
+    script.isolate(&initial_members[..1]);
+    let informed = initial_members[12];
     script.drop_messages(move |envelope| match &envelope.message.body {
         Body::Write(write) => write.commit >= version && envelope.to != informed,
-        Body::Prefill(_) => founders[2..4].contains(&envelope.to),
+        Body::Prefill(_) => initial_members[2..4].contains(&envelope.to),
         body => envelope.from == informed && !matches!(body, Body::Ack(_) | Body::PrefillReply { .. }),
     });
     script.write(writer, SECTOR, V2);
@@ -529,7 +533,7 @@ fn a_standbys_ranges_are_as_new_as_its_base() {
 
 /// Each reply has one entry, and the writer commits five in a candidate's round trip.
 fn write_faster_than_candidate_follows(script: &mut Script, candidate: NodeId) -> bool {
-    let (writer, incumbent) = (script.writer, script.founders[0]);
+    let (writer, incumbent) = (script.writer, script.initial_members[0]);
     let delay = script.hold_messages(move |envelope| envelope.from == candidate);
     let has_ended = (0..3000).any(|round| {
         for sector in round * 5..round * 5 + 5 {
@@ -548,9 +552,9 @@ fn write_faster_than_candidate_follows(script: &mut Script, candidate: NodeId) -
 fn a_candidate_votes_although_the_writer_outruns_it() {
     for kind in [Successor, Standby] {
         let mut script = Script::start_with(|config| config.member.limits.message_bytes = 1);
-        let founders = script.founders.clone();
+        let initial_members = script.initial_members.clone();
         if kind == Standby {
-            founders[..3].iter().for_each(|&member| script.kill(member));
+            initial_members[..3].iter().for_each(|&member| script.kill(member));
         }
         let candidate = script.add_candidate(0, kind);
         assert!(write_faster_than_candidate_follows(&mut script, candidate), "{kind:?} starves");
@@ -562,7 +566,7 @@ fn a_candidate_votes_although_the_writer_outruns_it() {
 #[test]
 fn a_standby_that_cannot_reach_any_hold_exits_so_that_its_host_starts_another() {
     let mut script = Script::start();
-    let (writer, incumbent) = (script.writer, script.founders[0]);
+    let (writer, incumbent) = (script.writer, script.initial_members[0]);
     script.kill(incumbent);
     let (standby, rule) = script.pause_prefill(0, Standby);
     let partition = script.isolate(&[standby]);
@@ -582,10 +586,10 @@ fn a_standby_that_cannot_reach_any_hold_exits_so_that_its_host_starts_another() 
 #[test]
 fn no_swap_forces_a_level_past_a_write_that_the_silent_incumbent_can_complete() {
     let mut script = Script::start_with_all_spares();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    script.orphan_write(writer, V2, &founders[..8]);
-    let partition = script.isolate(&founders[..1]);
-    founders[1..4]
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    script.orphan_write(writer, V2, &initial_members[..8]);
+    let partition = script.isolate(&initial_members[..1]);
+    initial_members[1..4]
         .iter()
         .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipLogBit(FIRST_SHARD_BIT)));
     let (standby, segment) = (script.add_candidate(0, Standby), script.get_record(0).segment);
@@ -600,7 +604,8 @@ fn no_swap_forces_a_level_past_a_write_that_the_silent_incumbent_can_complete() 
 #[test]
 fn a_standby_ends_a_pause_at_the_spare_limit_although_a_few_voters_hear_the_incumbent() {
     let mut script = Script::start_with(|config| config.member.spare_limit = Some(SECTOR_COUNT.into()));
-    let (writer, incumbent, peers) = (script.writer, script.founders[0], script.founders[1..4].to_vec());
+    let (writer, incumbent, peers) =
+        (script.writer, script.initial_members[0], script.initial_members[1..4].to_vec());
     script.drop_messages(move |envelope| {
         let nodes = [envelope.from, envelope.to];
         nodes.contains(&incumbent) && !nodes.iter().any(|node| peers.contains(node))
@@ -636,7 +641,7 @@ fn a_successor_that_asks_but_does_not_follow_the_log_loses_its_hold() {
     script.drop_messages(move |envelope| {
         envelope.to == successor && matches!(envelope.message.body, Body::CatchUpReply { .. })
     });
-    let (version, voter) = (script.get_next_version(), script.founders[1]);
+    let (version, voter) = (script.get_next_version(), script.initial_members[1]);
     script.write(writer, SECTOR, V2);
     script.wait_until("the write is stable", |cluster| cluster.get_status(voter).stable >= version);
 }
@@ -646,7 +651,8 @@ fn a_successor_that_asks_but_does_not_follow_the_log_loses_its_hold() {
 fn a_successor_that_falls_ever_further_behind_delays_erasure_only_for_a_requested_handover() {
     for is_requested in [false, true] {
         let mut script = Script::start_with(|config| config.member.limits.message_bytes = 1);
-        let (writer, incumbent, voter) = (script.writer, script.founders[0], script.founders[1]);
+        let (writer, incumbent, voter) =
+            (script.writer, script.initial_members[0], script.initial_members[1]);
         let (successor, _) = script.pause_prefill(0, Successor);
         script.hold_messages(move |envelope| envelope.from == successor);
         let version = script.get_next_version().next().next();
@@ -672,7 +678,7 @@ fn a_successor_that_falls_ever_further_behind_delays_erasure_only_for_a_requeste
 fn a_voter_that_refuses_a_standby_does_not_void_its_promise() {
     let mut script = Script::start_with(|config| config.member.proposal_stagger = Duration::ZERO);
     let (incumbent, refusing_voter, segment) =
-        (script.founders[0], script.founders[1], script.get_record(0).segment);
+        (script.initial_members[0], script.initial_members[1], script.get_record(0).segment);
     script.drop_messages(move |envelope| {
         envelope.involves_any(&[incumbent]) && !envelope.involves_any(&[refusing_voter])
     });
@@ -686,7 +692,7 @@ fn a_voter_that_refuses_a_standby_does_not_void_its_promise() {
 #[test]
 fn a_successor_that_copies_a_corrupt_cell_after_its_promise_gets_the_header_by_repair() {
     let mut script = Script::start_with(|config| config.requires_headers = true);
-    let (writer, incumbent) = (script.writer, script.founders[0]);
+    let (writer, incumbent) = (script.writer, script.initial_members[0]);
     let successor = script.add_candidate(0, Successor);
     script.wait_until_stage(successor, PrefillStage::Ready);
     let accepts = script.hold_messages(match_kind(MessageKind::Accepted));

@@ -14,8 +14,8 @@ use crate::script::*;
 #[test]
 fn a_half_refilled_member_neither_votes_nor_answers_reads() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
-    let predecessor = founders[0];
+    let initial_members = script.initial_members.clone();
+    let predecessor = initial_members[0];
     let recording = script.copy_messages(move |envelope| envelope.to == predecessor);
     let writer = script.attach(0);
     script.write(writer, SECTOR, V2);
@@ -30,7 +30,7 @@ fn a_half_refilled_member_neither_votes_nor_answers_reads() {
     }
     let successor = script.attach(0);
     // Nine voters remain, so the joiner's answer would complete a read or a seal.
-    let partition = script.isolate(&founders[10..]);
+    let partition = script.isolate(&initial_members[10..]);
     assert_eq!(script.read(successor, SECTOR_COUNT - 1), Unavailable);
     let next_successor = script.begin_attach(0);
     script.run_for(SETTLING_TIME);
@@ -61,7 +61,7 @@ fn a_half_refilled_member_neither_votes_nor_answers_reads() {
 #[test]
 fn a_late_promotion_notice_does_not_promote_the_next_member_of_the_slot() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let predecessor = script.restart_member(0, 0);
     let notices = script.hold_messages(move |envelope| match envelope.message.body {
         Body::Status { progress, .. } | Body::Ack(Ack { progress, .. }) => {
@@ -75,12 +75,12 @@ fn a_late_promotion_notice_does_not_promote_the_next_member_of_the_slot() {
     let notices = script.remove_rule(notices);
     assert!(notices.len() >= SLOT_COUNT);
     notices.into_iter().for_each(|notice| script.deliver(notice));
-    founders[1..3].iter().for_each(|&member| script.kill(member));
+    initial_members[1..3].iter().for_each(|&member| script.kill(member));
     assert_eq!(script.read(writer, SECTOR), Written(V1));
 
     // Seven voters and the joiner acknowledge.
     let version = script.get_next_version();
-    let partition = script.isolate(&founders[10..]);
+    let partition = script.isolate(&initial_members[10..]);
     let token = script.begin_write(writer, SECTOR, V2);
     script.run_for(SETTLING_TIME);
     assert_eq!((script.count_holders(version), script.get_status(joiner).last), (8, version));
@@ -96,7 +96,7 @@ fn a_late_promotion_notice_does_not_promote_the_next_member_of_the_slot() {
 fn repeated_and_reordered_writes_to_a_sector_under_refill_apply_once() {
     const LAST_VALUE: u64 = 40;
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let (joiner, refill) = script.pause_refill(0, 0);
     script.wait_until_held("a refill reply with the first value is held", |held| held.to == joiner);
     let writes = script.hold_messages(move |envelope| (envelope.from, envelope.to) == (writer, joiner));
@@ -111,7 +111,7 @@ fn repeated_and_reordered_writes_to_a_sector_under_refill_apply_once() {
     script.wait_until_role(joiner, Role::Voter);
     script.wait_until_stable(writer);
     script.wait_until_at_rest();
-    founders[1..4].iter().for_each(|&member| script.kill(member));
+    initial_members[1..4].iter().for_each(|&member| script.kill(member));
     assert_eq!(script.read(writer, SECTOR), Written(LAST_VALUE));
     script.resume_service(Written(LAST_VALUE));
 }
@@ -123,8 +123,8 @@ fn a_refill_input_that_timed_out_is_ignored_by_later_ranges() {
         let mut script = Script::start_with(|config| {
             (config.member.refill_mode, config.member.refill_window) = (refill_mode, 1);
         });
-        let (writer, founders) = (script.writer, script.founders.clone());
-        let slow_source = founders[1];
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
+        let slow_source = initial_members[1];
         let inputs = script.hold_messages(move |envelope| {
             envelope.from == slow_source && envelope.get_kind() == MessageKind::FetchReply
         });
@@ -147,7 +147,7 @@ fn a_refill_input_that_timed_out_is_ignored_by_later_ranges() {
         }
         assert!(delivery_count > 0);
         script.wait_until_at_rest();
-        founders[..3].iter().for_each(|&member| script.kill(member));
+        initial_members[..3].iter().for_each(|&member| script.kill(member));
         (0..SECTOR_COUNT).for_each(|sector| assert_eq!(script.read(writer, sector), Written(V1)));
         script.resume_service(Written(V1));
     }
@@ -162,7 +162,7 @@ fn a_refill_repeats_no_request_whose_reply_is_arriving_on_a_slow_link() {
     {
         let mut script = Script::start();
         let joiner = script.restart_member(0, 0);
-        let nodes = [&script.founders[1..], &[joiner]].concat();
+        let nodes = [&script.initial_members[1..], &[joiner]].concat();
         script.hold_messages(move |envelope| kinds.contains(&envelope.get_kind()));
         let mut queue = VecDeque::new();
         // The scrub uses the link too.

@@ -53,7 +53,7 @@ fn replayed_attach_and_join_commands_change_nothing_in_any_state() {
     let blank = script.restart_member(0, 3);
     script.wait_until_held("the seal reaches its last phase", match_kind(MessageKind::Accept));
     assert_eq!([refilling, blank].map(|node| script.get_status(node).role), [Role::Refilling, Role::Blank]);
-    assert!(script.get_status(script.founders[12]).is_sealed);
+    assert!(script.get_status(script.initial_members[12]).is_sealed);
     replay_commands(&mut script, &commands);
     script.release(accepts);
     script.run_for(SETTLING_TIME);
@@ -70,9 +70,10 @@ fn replayed_attach_and_join_commands_change_nothing_in_any_state() {
 #[test]
 fn replies_of_an_earlier_epoch_do_not_count_for_other_data_with_the_same_version() {
     let mut script = Script::start();
-    let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
+    let (writer, initial_members, version) =
+        (script.writer, script.initial_members.clone(), script.get_next_version());
     let recording = script.copy_messages(|_| true);
-    script.restrict_writer(writer, &founders[..4]);
+    script.restrict_writer(writer, &initial_members[..4]);
     script.begin_write(writer, SECTOR, V2);
     script.run_for(Duration::from_millis(1));
     // Lost promises make several proposers compete, and their old requests are then rejected.
@@ -102,7 +103,7 @@ fn replies_of_an_earlier_epoch_do_not_count_for_other_data_with_the_same_version
         script.run_for(Duration::from_millis(50));
     };
     // Four new and four old acknowledgments would be a quorum.
-    let restriction = script.restrict_writer(successor, &founders[9..]);
+    let restriction = script.restrict_writer(successor, &initial_members[9..]);
     let token = script.begin_write(successor, SECTOR, V3);
     script.run_for(Duration::from_millis(1));
     replay_history(&mut script);
@@ -153,7 +154,8 @@ fn old_read_replies_satisfy_no_later_read() {
 #[test]
 fn a_write_replayed_after_every_log_was_trimmed_is_rejected() {
     let mut script = Script::start();
-    let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
+    let (writer, initial_members, version) =
+        (script.writer, script.initial_members.clone(), script.get_next_version());
     let recording = script.copy_messages(move |envelope| carries_entry(envelope, version));
     script.write(writer, SECTOR, V2);
     let old_writes = script.remove_rule(recording);
@@ -168,7 +170,7 @@ fn a_write_replayed_after_every_log_was_trimmed_is_rejected() {
         duplicate_count + SLOT_COUNT as u64
     );
     // A replacement never saw the write at all.
-    assert_ne!(script.cycle_member(0), founders[0]);
+    assert_ne!(script.cycle_member(0), initial_members[0]);
     script.wait_until_at_rest();
     replay_to_current_members(&mut script, &old_writes);
     assert_eq!(script.read(writer, SECTOR), Written(last_value));

@@ -16,15 +16,15 @@ fn start_enclave(script: &mut Script, dead_members: &[NodeId]) -> NodeId {
 #[test]
 fn a_returned_hosts_enclave_replaces_only_a_member_that_its_host_saw_exit() {
     let mut script = Script::start();
-    let (writer, founder) = (script.writer, script.founders[0]);
-    script.kill(founder);
+    let (writer, initial_member) = (script.writer, script.initial_members[0]);
+    script.kill(initial_member);
     let release = script.get_record(0).min_release;
     let standby = script.start_candidate(0, 0, release, PrefillKind::Standby);
     script.wait_until_role(standby, Role::Voter);
 
     // The healed member is cut off, and the new enclave gets no shard. A `Join` would leave the slot with none.
     script.drop_messages(move |envelope| envelope.from == standby || envelope.to == standby);
-    let returned = start_enclave(&mut script, &[founder]);
+    let returned = start_enclave(&mut script, &[initial_member]);
     script.drop_messages(move |envelope| {
         envelope.to == returned && matches!(envelope.message.body, Body::RefillReply { .. })
     });
@@ -57,15 +57,15 @@ fn the_successor_of_a_member_that_its_host_saw_exit_joins_without_a_prefill() {
 #[test]
 fn a_planned_enclave_joins_only_after_an_observed_exit() {
     let mut script = Script::start();
-    let founder = script.founders[0];
-    script.kill(founder);
+    let initial_member = script.initial_members[0];
+    script.kill(initial_member);
     script.drop_messages(|envelope| matches!(envelope.message.body, Body::Prefill(_)));
     let node = script.start_successor(0, 0, 0);
     script.set_route(0, 0, node);
     script.set_dead_members(node, &[], PrefillKind::Successor);
     script.run_for(SETTLING_TIME);
     assert_eq!(script.get_status(node).role, Role::Prefilling);
-    script.set_dead_members(node, &[founder], PrefillKind::Successor);
+    script.set_dead_members(node, &[initial_member], PrefillKind::Successor);
     script.wait_until_role(node, Role::Voter);
     script.resume_service(Written(V1));
 }
@@ -73,19 +73,19 @@ fn a_planned_enclave_joins_only_after_an_observed_exit() {
 #[test]
 fn a_silent_member_outlasts_a_blank_enclave() {
     let mut script = Script::start();
-    let founder = script.founders[0];
-    script.isolate(&[founder]);
+    let initial_member = script.initial_members[0];
+    script.isolate(&[initial_member]);
     let node = script.start_clone(0, 0, FIRST_RELEASE);
     script.set_dead_members(node, &[], PrefillKind::Successor);
-    // A candidate that has filled could replace the founder without a loss.
+    // A candidate that has filled could replace the initial member without a loss.
     script.drop_messages(|envelope| matches!(envelope.message.body, Body::Prefill(_)));
     script.run_for(SETTLING_TIME);
     assert!(
-        script.get_record(0).find_slot(founder.get_key()).is_some(),
+        script.get_record(0).find_slot(initial_member.get_key()).is_some(),
         "a blank enclave has replaced a live member"
     );
-    script.kill(founder);
-    script.set_dead_members(node, &[founder], PrefillKind::Successor);
+    script.kill(initial_member);
+    script.set_dead_members(node, &[initial_member], PrefillKind::Successor);
     script.wait_until_role(node, Role::Voter);
 }
 
@@ -94,9 +94,9 @@ fn a_silent_member_outlasts_a_blank_enclave() {
 fn three_rebooted_slots_refill_despite_a_corrupt_cell() {
     let mut script = Script::start();
     script.wait_until_at_rest();
-    let founders = script.founders.clone();
-    founders[..3].iter().for_each(|&node| script.kill(node));
-    script.corrupt(founders[3], SECTOR, Corruption::FlipBit(8 * CellLayout::HEADER_BYTES));
+    let initial_members = script.initial_members.clone();
+    initial_members[..3].iter().for_each(|&node| script.kill(node));
+    script.corrupt(initial_members[3], SECTOR, Corruption::FlipBit(8 * CellLayout::HEADER_BYTES));
     let nodes = [0, 1, 2].map(|slot| script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor));
     let has_refilled = script.run_until(std::time::Duration::from_secs(120), |cluster| {
         nodes.iter().all(|&node| cluster.get_status(node).role == Role::Voter)
@@ -108,33 +108,33 @@ fn three_rebooted_slots_refill_despite_a_corrupt_cell() {
 #[test]
 fn a_corrupt_cell_and_candidates_for_three_cut_off_members_cost_no_sector() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
-    let partition = script.isolate(&founders[..3]);
-    script.corrupt(founders[3], SECTOR, Corruption::FlipBit(SHARD_BIT));
+    let initial_members = script.initial_members.clone();
+    let partition = script.isolate(&initial_members[..3]);
+    script.corrupt(initial_members[3], SECTOR, Corruption::FlipBit(SHARD_BIT));
     (0..3).for_each(|slot| _ = script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor));
     script.run_for(std::time::Duration::from_secs(120));
     script.remove_rule(partition);
     script.run_for(SETTLING_TIME);
-    founders[4..7].iter().for_each(|&member| script.kill(member));
+    initial_members[4..7].iter().for_each(|&member| script.kill(member));
     script.resume_service(Written(V1));
 }
 
 #[test]
 fn a_candidate_whose_swap_is_not_decided_joins_once_its_incumbent_is_declared_dead() {
     let mut script = Script::start();
-    let founder = script.founders[0];
-    script.kill(founder);
+    let initial_member = script.initial_members[0];
+    script.kill(initial_member);
     script.drop_messages(|envelope| matches!(envelope.message.body, Body::Leveled { .. }));
     let node = start_enclave(&mut script, &[]);
     script.wait_until("the candidate promises", |cluster| {
         cluster.get_prefill_status(node).is_some_and(|status| status.stage == PrefillStage::Promised)
     });
     script.hold_messages(|envelope| matches!(envelope.message.body, Body::Join { .. }));
-    script.set_dead_members(node, &[founder], PrefillKind::Successor);
+    script.set_dead_members(node, &[initial_member], PrefillKind::Successor);
     script.wait_until_held("it asks to join", |envelope| matches!(envelope.message.body, Body::Join { .. }));
     script.heal();
-    script.wait_until("the founder is replaced", |cluster| {
-        cluster.get_record(0).find_slot(founder.get_key()).is_none()
+    script.wait_until("the initial member is replaced", |cluster| {
+        cluster.get_record(0).find_slot(initial_member.get_key()).is_none()
     });
 }
 
@@ -144,15 +144,15 @@ fn reboots_heal_one_at_a_time_beside_a_lost_sector() {
     // With 8 bad cells, no quorum can name the version.
     for damaged_count in [4, 8] {
         let mut script = Script::start();
-        let (writer, founders) = (script.writer, script.founders.clone());
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
         script.declare_sector_lost(0, SECTOR);
-        for &member in &founders[..damaged_count] {
+        for &member in &initial_members[..damaged_count] {
             script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT));
         }
         assert_eq!(script.read(writer, SECTOR), Corrupt);
         script.run_for(SETTLING_TIME);
         for slot in [0, 1, 2, 3, 10] {
-            script.kill(founders[slot]);
+            script.kill(initial_members[slot]);
             let node = script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor);
             script.set_route(0, slot, node);
             script.wait_until_role(node, Role::Voter);
@@ -166,15 +166,19 @@ fn reboots_heal_one_at_a_time_beside_a_lost_sector() {
 #[test]
 fn a_candidate_adopts_no_proof_of_loss_for_an_overwritten_sector() {
     let mut script = Script::start();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     script.declare_sector_lost(0, SECTOR);
-    founders[..4].iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    initial_members[..4]
+        .iter()
+        .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
     assert_eq!(script.read(writer, SECTOR), Corrupt);
     script.run_for(SETTLING_TIME);
     script.write(writer, SECTOR, V2);
     script.wait_until_at_rest();
-    script.isolate(&founders[12..]);
-    founders[..3].iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    script.isolate(&initial_members[12..]);
+    initial_members[..3]
+        .iter()
+        .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
     let node = script.start_candidate(0, 12, FIRST_RELEASE, PrefillKind::Successor);
     script.run_for(SETTLING_TIME);
     assert_eq!(script.get_status(node).role, Role::Prefilling);
@@ -188,8 +192,8 @@ fn a_filled_standby_displaces_a_waiting_one_at_the_limit_of_candidates() {
     let mut script = Script::start_with(|config| {
         (config.member.limits.candidates, config.member.proposal_stagger) = (1, std::time::Duration::ZERO)
     });
-    let (founders, voter) = (script.founders.clone(), script.founders[2]);
-    founders[..2].iter().for_each(|&member| script.kill(member));
+    let (initial_members, voter) = (script.initial_members.clone(), script.initial_members[2]);
+    initial_members[..2].iter().for_each(|&member| script.kill(member));
     let waiting = script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Standby);
     script.drop_messages(move |envelope| envelope.from == waiting && envelope.to != voter);
     script.run_for(SETTLING_TIME);

@@ -26,7 +26,7 @@ pub struct Script {
     /// The first owner.
     pub writer: NodeId,
     /// The first member of each slot.
-    pub founders: Vec<NodeId>,
+    pub initial_members: Vec<NodeId>,
 }
 
 impl Deref for Script {
@@ -63,7 +63,7 @@ impl Script {
         for sector in 0..sector_count {
             cluster.begin_write(writer, sector, V1);
         }
-        let mut script = Self { founders: cluster.get_members(0), cluster, writer };
+        let mut script = Self { initial_members: cluster.get_members(0), cluster, writer };
         script.wait_until_stable(writer);
         script.wait_until_at_rest();
         script

@@ -76,7 +76,7 @@ fn a_member_behind_a_slow_link_catches_up() {
         config.sector_counts = vec![512];
         config.member.limits.message_bytes = 16 << 10;
     });
-    let (writer, laggard) = (script.writer, script.founders[12]);
+    let (writer, laggard) = (script.writer, script.initial_members[12]);
     let outage = script.drop_messages(move |envelope| envelope.to == laggard);
     let token = (0..512).map(|sector| script.begin_write(writer, sector, V2)).max().unwrap();
     script.wait_until("the writes commit", |cluster| cluster.is_committed(writer, token));

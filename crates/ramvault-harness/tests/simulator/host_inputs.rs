@@ -93,9 +93,10 @@ fn a_writer_serves_after_the_largest_clock_jump() {
 #[test]
 fn timers_follow_only_the_key_that_is_labelled_for_jitter() {
     let (seed, config) = ([7; 32], MemberConfig::default());
-    let founders = Vec::from_iter((0..5).map(|index| Identity { key: NodeKey([index; 32]), release: 1 }));
+    let initial_members =
+        Vec::from_iter((0..5).map(|index| Identity { key: NodeKey([index; 32]), release: 1 }));
     let (geometry, identity, scrub_period) =
-        (ClusterConfig::new(4, 1).geometry, founders[0], config.scrub_period);
+        (ClusterConfig::new(4, 1).geometry, initial_members[0], config.scrub_period);
     let genesis = Genesis {
         geometry,
         sector_count: 1,
@@ -103,7 +104,7 @@ fn timers_follow_only_the_key_that_is_labelled_for_jitter() {
         release_key: [2; 32],
         credential_key: [3; 32],
         min_release: 1,
-        founders,
+        founders: initial_members,
         import_source: None,
     };
     let memory = Box::new(vec![0; Member::get_table_bytes(&genesis)]);

@@ -129,20 +129,22 @@ fn a_request_for_spares_keeps_no_overwritten_shard() {
 #[test]
 fn a_replaced_member_exits_although_all_its_peers_were_replaced_too() {
     let mut cluster = Cluster::new(ClusterConfig::new(4, 1));
-    let (writer, founders) = (cluster.attach(0), cluster.get_members(0));
+    let (writer, initial_members) = (cluster.attach(0), cluster.get_members(0));
     cluster.write(writer, 0, 1);
     cluster.kill(writer);
-    let isolation = cluster.isolate(&founders[..1]);
-    for (slot, &founder) in founders.iter().enumerate() {
+    let isolation = cluster.isolate(&initial_members[..1]);
+    for (slot, &initial_member) in initial_members.iter().enumerate() {
         if slot > 0 {
-            cluster.kill(founder);
+            cluster.kill(initial_member);
         }
         cluster.start_member(0, slot);
-        cluster.wait_until("the founder is replaced", |cluster| cluster.get_members(0)[slot] != founder);
+        cluster.wait_until("the initial member is replaced", |cluster| {
+            cluster.get_members(0)[slot] != initial_member
+        });
         cluster.wait_until_healthy(0);
     }
     cluster.remove_rule(isolation);
-    cluster.wait_until("the replaced member exits", |cluster| !cluster.is_alive(founders[0]));
+    cluster.wait_until("the replaced member exits", |cluster| !cluster.is_alive(initial_members[0]));
 }
 
 #[test]

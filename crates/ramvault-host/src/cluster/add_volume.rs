@@ -1,4 +1,4 @@
-//! Adds a volume to a deployment: starts its founders beside the running members, and then commits one generation.
+//! Adds a volume to a deployment: starts its initial members beside the running members, and then commits one generation.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -17,7 +17,7 @@ use super::create::{
 use super::host_set::DirectoryLock;
 use super::rounds::check_slot_hosts;
 use super::{Cluster, HostSet, Progress, VolumeOptions, is_drained, is_reachable, load_layout, save_layout};
-use crate::control::FounderEnclave;
+use crate::control::InitialMemberEnclave;
 use crate::files::remove_path;
 use crate::placement::{AddedArrays, ArrayShape, HostedGroup, PlacementError, plan_added_volume};
 use crate::{
@@ -76,7 +76,7 @@ impl Cluster {
         status: &ClusterStatus,
         progress: Progress,
     ) -> Result<()> {
-        // A host that has no layout yet takes founders only for a first volume.
+        // A host that has no layout yet takes initial members only for a first volume.
         self.publish_layout(self.get_layout(), status);
         let (addition, status) = self.plan_with_standbys(options)?;
         let (base, hosts) = (self.get_layout(), &self.hosts);
@@ -88,9 +88,11 @@ impl Cluster {
             hosts.run_with_claim(Some(base.generation), &has_base, |creation_id| {
                 hosts.check_reachability(&new_counts, iter_planned_placements(&enclaves))?;
                 self.distribute_builds(&base, &status, |host| new_counts.contains_key(&host.name))?;
-                let founders = hosts.start_founders(certificate, &enclaves, creation_id, progress)?;
-                let credential = hosts.create_credential(&addition.options, certificate, &founders)?;
-                let mut arrays = create_arrays(&addition.options, certificate, &credential, &founders, None);
+                let initial_members =
+                    hosts.start_initial_members(certificate, &enclaves, creation_id, progress)?;
+                let credential = hosts.create_credential(&addition.options, certificate, &initial_members)?;
+                let mut arrays =
+                    create_arrays(&addition.options, certificate, &credential, &initial_members, None);
                 for (group, plan) in base
                     .list_groups()
                     .iter()
@@ -117,7 +119,7 @@ impl Cluster {
                 self.save_credential(&credential, &base)?;
                 Ok((layout, creation_id))
             })?;
-        // Unless another layout was chosen, the proposal may still be, and so needs its founders and its credential.
+        // Unless another layout was chosen, the proposal may still be, and so needs its initial members and its credential.
         match self.commit_generation(&base, layout, &status) {
             _ if self.get_volume().is_ok() => save_layout(hosts, &self.get_layout()),
             Err(error) if self.get_layout().generation > base.generation => {
@@ -224,7 +226,7 @@ impl Cluster {
             let is_shared = address.is_some() || policy.is_enclave_shared(slots.len());
             let slots =
                 slots.iter().map(|&id| SlotId { array: base.arrays.len() + id.array, ..id }).collect();
-            (host, FounderEnclave { slots, address, is_shared })
+            (host, InitialMemberEnclave { slots, address, is_shared })
         };
         enclaves.map(describe_enclave).collect()
     }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use ramvault_protocol::MemoryPlan;
 
 use super::{Cluster, create_candidate};
-use crate::placement::Candidate;
+use crate::placement::CandidateHost;
 use crate::status::Presence;
 use crate::{ClusterStatus, HostConfig, Layout, SlotId};
 
@@ -36,7 +36,7 @@ pub(super) fn has_foreign_slot(host_name: &str, layout: &Layout, status: &Cluste
 }
 
 /// Describes the host as if it ran no slot of the volume.
-pub(super) fn describe_empty_host(host: &HostConfig, status: &ClusterStatus) -> Candidate {
+pub(super) fn describe_empty_host(host: &HostConfig, status: &ClusterStatus) -> CandidateHost {
     let reported = status.hosts.iter().find(|other| other.name == host.name);
     create_candidate(host, reported.and_then(|host| host.memory_capacity_bytes).unwrap_or(0))
 }
@@ -47,7 +47,7 @@ pub(super) fn describe_target(
     member_bytes: &[u64],
     layout: &Layout,
     status: &ClusterStatus,
-) -> Candidate {
+) -> CandidateHost {
     let mut candidate = describe_empty_host(host, status);
     candidate.enclave_limit = layout.enclave_limit;
     candidate.free_port_count = candidate.free_port_count.saturating_sub(usize::from(layout.is_shared()));

@@ -14,7 +14,7 @@ const RENEWALS_PER_LEASE: u32 = 5;
 
 impl HostSet {
     /// Claims the selected hosts, whose layouts have `base_generation`, and runs `task` with the claim's id. If that
-    /// fails, its founders are stopped.
+    /// fails, its initial members are stopped.
     pub fn run_with_claim<T>(
         &self,
         base_generation: Option<u64>,

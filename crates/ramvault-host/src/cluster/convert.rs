@@ -12,7 +12,7 @@ use super::compatibility::check_host_releases;
 use super::rounds::{Destination, check_slot_hosts};
 use super::{Cluster, Progress, is_reachable};
 use crate::placement::{
-    ArrayShape, Candidate, ConversionStep, CurrentArray, Planner, VolumePlan, choose_conversion_step,
+    ArrayShape, CandidateHost, ConversionStep, CurrentArray, Planner, VolumePlan, choose_conversion_step,
     plan_conversion,
 };
 use crate::{ClusterStatus, Layout, SlotId};
@@ -162,7 +162,7 @@ impl Cluster {
                 .min(self.hosts.get_domain_limit(layout.arrays[array].genesis.geometry));
 
             let slots = Vec::from_iter(ids.iter().filter(|id| pending.contains_key(id)).map(|id| id.slot));
-            let is_target = |host: &Candidate, slot: u8| host.name == targets[usize::from(slot)].host;
+            let is_target = |host: &CandidateHost, slot: u8| host.name == targets[usize::from(slot)].host;
             let has_memory = |slot| {
                 planner.candidates.iter().any(|host| is_target(host, slot) && host.free_bytes >= bytes)
             };

@@ -19,7 +19,7 @@ use super::{
     Cluster, HostSet, MEMBER_OVERHEAD_BYTES, POLL_INTERVAL, Progress, create_candidate, save_layout,
 };
 use crate::affinity::CpuPlan;
-use crate::control::{Founder, FounderEnclave, HostClient, HostReport, Request};
+use crate::control::{HostClient, HostReport, InitialMember, InitialMemberEnclave, Request};
 use crate::files::remove_path;
 use crate::machines::check_machines;
 use crate::placement::{ArrayShape, GroupingPolicy, PlacementError, VolumePlan, plan_volume};
@@ -35,7 +35,7 @@ const SHARED_CPU_POLLING_US: u64 = 400;
 /// Hosts that cannot hold a spare for every sector get the largest of these fractions that fits.
 const SPARE_DIVISORS: [u64; 5] = [2, 4, 8, 16, 32];
 /// Enclaves per request, which sets the steps of the progress bar.
-const FOUNDER_BATCH_SIZE: usize = 64;
+const INITIAL_MEMBER_BATCH_SIZE: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct VolumeOptions {
@@ -116,9 +116,9 @@ fn compute_member_bytes((geometry, sector_count): (Geometry, u32), config: &Memb
 /// A plan, with the options for which it fits and the shapes of their arrays.
 type Placement<T> = (VolumeOptions, Vec<ArrayShape>, T);
 /// With its host.
-pub(super) type PlannedEnclave = (String, FounderEnclave);
+pub(super) type PlannedEnclave = (String, InitialMemberEnclave);
 /// By array of the volume and by slot, each with its host.
-type Founders = Vec<Vec<(String, Founder)>>;
+type InitialMembers = Vec<Vec<(String, InitialMember)>>;
 
 /// Counts, by host, the enclaves that do not run yet.
 pub(super) fn count_new_enclaves(enclaves: &[PlannedEnclave]) -> BTreeMap<String, usize> {
@@ -150,18 +150,18 @@ pub(super) fn create_arrays(
     options: &VolumeOptions,
     certificate: &ReleaseCertificate,
     credential: &Credential,
-    founders: &Founders,
+    initial_members: &InitialMembers,
     cpu_plan: Option<&CpuPlan>,
 ) -> Vec<ArrayLayout> {
     let homes = credential.homes().iter().map(|genesis| (ArrayRole::Home, genesis));
     let arrays = homes.chain(credential.cache().map(|genesis| (ArrayRole::Cache, genesis)));
     let default_polling_us = if cpu_plan.is_some() { SHARED_CPU_POLLING_US } else { 0 };
     let create_array = |(array, (role, genesis)): (usize, (ArrayRole, &Genesis))| {
-        let members = founders[array].iter().map(|(host, founder)| MemberLayout {
+        let members = initial_members[array].iter().map(|(host, initial_member)| MemberLayout {
             host: host.clone(),
-            address: founder.address,
+            address: initial_member.address,
             certificate: certificate.clone(),
-            cpu_affinity: cpu_plan.map(|plan| plan.get_affinity(founder.slot, genesis.geometry)),
+            cpu_affinity: cpu_plan.map(|plan| plan.get_affinity(initial_member.slot, genesis.geometry)),
             leave_margin: None,
             abandoned_join_segment: None,
             join_margin: None,
@@ -214,7 +214,7 @@ impl Cluster {
             let enclave_bytes: u64 = slots.iter().map(|id| shapes[id.array].member_bytes).sum();
             *host_bytes.entry(host.clone()).or_default() += enclave_bytes;
             let is_shared = policy.is_enclave_shared(slots.len());
-            enclaves.push((host, FounderEnclave { slots, address: None, is_shared }));
+            enclaves.push((host, InitialMemberEnclave { slots, address: None, is_shared }));
         }
         let (enclave_counts, is_shared) = (count_new_enclaves(&enclaves), policy.is_shared());
         let (layout, creation_id) = hosts.run_with_claim(None, &|_| true, |creation_id| {
@@ -229,11 +229,12 @@ impl Cluster {
             progress("uploading the build", 0, 1);
             hosts.distribute_build(build.certificate().measurement, |_| true)?;
             hosts.claim_memory(creation_id, &host_bytes)?;
-            let founders = hosts.start_founders(build.certificate(), &enclaves, creation_id, progress)?;
+            let initial_members =
+                hosts.start_initial_members(build.certificate(), &enclaves, creation_id, progress)?;
             let spare_addresses =
                 hosts.reserve_spare_addresses(|host| is_shared && enclave_counts.contains_key(&host.name))?;
             let layout =
-                hosts.found_volume(&options, build, &founders, spare_addresses, plan.enclave_limit)?;
+                hosts.found_volume(&options, build, &initial_members, spare_addresses, plan.enclave_limit)?;
             Ok((layout, creation_id))
         })?;
         hosts.volume_id = Some(layout.volume_id);
@@ -323,13 +324,13 @@ impl HostSet {
         &self,
         options: &VolumeOptions,
         certificate: &ReleaseCertificate,
-        founders: &Founders,
+        initial_members: &InitialMembers,
     ) -> Result<Credential> {
         let create_spec = |array: usize, geometry| ArraySpec {
             geometry,
-            founders: founders[array]
+            founders: initial_members[array]
                 .iter()
-                .map(|(_, founder)| (founder.boot_key, founder.evidence.clone()))
+                .map(|(_, initial_member)| (initial_member.boot_key, initial_member.evidence.clone()))
                 .collect(),
         };
         let spec = VolumeSpec {
@@ -352,11 +353,11 @@ impl HostSet {
         &self,
         options: &VolumeOptions,
         build: &Build,
-        founders: &Founders,
+        initial_members: &InitialMembers,
         spare_addresses: BTreeMap<String, SocketAddr>,
         enclave_limit: Option<usize>,
     ) -> Result<Arc<Layout>> {
-        let credential = self.create_credential(options, build.certificate(), founders)?;
+        let credential = self.create_credential(options, build.certificate(), initial_members)?;
         let volume_id = credential.homes()[0].compute_id();
         let cpu_plan =
             CpuPlan::for_this_machine(options.cache_cpu_count, options.array_count, volume_id.0[0].into())
@@ -368,7 +369,13 @@ impl HostSet {
             signer_cpus: cpu_plan.as_ref().map(CpuPlan::get_signer_cpus).unwrap_or_default(),
             capacity: options.sector_count,
             volumes: Vec::new(),
-            arrays: create_arrays(options, build.certificate(), &credential, founders, cpu_plan.as_ref()),
+            arrays: create_arrays(
+                options,
+                build.certificate(),
+                &credential,
+                initial_members,
+                cpu_plan.as_ref(),
+            ),
             standby_policy: StandbyPolicy::default(),
             spare_addresses,
             enclave_limit,
@@ -383,35 +390,36 @@ impl HostSet {
         Ok(Arc::new(layout))
     }
 
-    pub(super) fn start_founders(
+    pub(super) fn start_initial_members(
         &self,
         certificate: &ReleaseCertificate,
         enclaves: &[PlannedEnclave],
         creation_id: u64,
         progress: Progress,
-    ) -> Result<Founders> {
-        let mut founders = BTreeMap::new();
-        for (index, batch) in enclaves.chunks(FOUNDER_BATCH_SIZE).enumerate() {
-            progress("starting enclaves", (index * FOUNDER_BATCH_SIZE) as u64, enclaves.len() as u64);
+    ) -> Result<InitialMembers> {
+        let mut initial_members = BTreeMap::new();
+        for (index, batch) in enclaves.chunks(INITIAL_MEMBER_BATCH_SIZE).enumerate() {
+            progress("starting enclaves", (index * INITIAL_MEMBER_BATCH_SIZE) as u64, enclaves.len() as u64);
             let has_enclave = |host: &HostConfig| batch.iter().any(|(name, _)| *name == host.name);
             let (batch, certificate) = (batch.to_vec(), certificate.clone());
             let start_batch = move |client: &HostClient| {
                 let own = batch.iter().filter(|(host, _)| *host == client.host.name);
-                client.send_request::<Vec<Founder>>(Request::StartFounders {
+                client.send_request::<Vec<InitialMember>>(Request::StartInitialMembers {
                     enclaves: own.map(|(_, enclave)| enclave.clone()).collect(),
                     certificate: certificate.clone(),
                     creation_id,
                 })
             };
             let started = self.run_on_hosts(has_enclave, start_batch)?.into_iter().flatten();
-            founders.extend(started.map(|founder| (founder.slot, founder)));
+            initial_members.extend(started.map(|initial_member| (initial_member.slot, initial_member)));
         }
         let hosts =
             enclaves.iter().flat_map(|(host, enclave)| enclave.slots.iter().map(move |&id| (id, host)));
         let mut arrays = BTreeMap::<_, Vec<_>>::new();
         for (id, host) in BTreeMap::from_iter(hosts) {
-            let founder = founders.remove(&id).with_context(|| format!("no host started {id}"))?;
-            arrays.entry(id.array).or_default().push((host.clone(), founder));
+            let initial_member =
+                initial_members.remove(&id).with_context(|| format!("no host started {id}"))?;
+            arrays.entry(id.array).or_default().push((host.clone(), initial_member));
         }
         Ok(arrays.into_values().collect())
     }

@@ -133,7 +133,7 @@ fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Optio
     let mut hosts = HostSet::load(directory, None)?;
     hosts.keyring.select_key(Access::Change)?;
     let Some(layout) = hosts.find_erased_layout()? else {
-        // Without a volume id, only the founders of an interrupted `create` can be erased.
+        // Without a volume id, only the initial members of an interrupted `create` can be erased.
         hosts.erase_hosts(Vec::new(), None)?;
         return Ok(None);
     };

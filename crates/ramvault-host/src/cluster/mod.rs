@@ -51,7 +51,7 @@ pub use targets::PlannedMove;
 pub use upgrade::UpgradeOptions;
 
 use crate::files::save_json_with_checksum;
-use crate::placement::Candidate;
+use crate::placement::CandidateHost;
 use crate::status::{ReportCache, STATUS_TIMEOUT, StatusSources};
 use crate::system::subtract_host_reserve;
 use crate::{ClusterDirectory, ClusterStatus, Deployment, HostConfig, Layout, SlotId, SlotStatus};
@@ -290,8 +290,8 @@ fn save_layout(hosts: &HostSet, layout: &Layout) -> Result<()> {
 }
 
 /// Describes a host that holds nothing yet.
-fn create_candidate(host: &HostConfig, available_bytes: u64) -> Candidate {
-    Candidate {
+fn create_candidate(host: &HostConfig, available_bytes: u64) -> CandidateHost {
+    CandidateHost {
         name: host.name.clone(),
         domain: host.domain.clone(),
         free_bytes: subtract_host_reserve(available_bytes)

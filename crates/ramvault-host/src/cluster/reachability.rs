@@ -119,8 +119,10 @@ fn list_probers_and_voters(clients: Vec<HostClient>) -> (BTreeSet<String>, Targe
         probers.insert(name.clone());
         let voters = report.slots.iter().filter(|slot| slot.is_voter());
         let addresses = BTreeSet::from_iter(voters.map(|slot| slot.address));
-        members
-            .insert(name, addresses.into_iter().map(|address| Probe { address, greeting: None }).collect());
+        members.insert(
+            name,
+            addresses.into_iter().map(|address| Probe { address, probe_token: None }).collect(),
+        );
     }
     (probers, members)
 }
@@ -168,7 +170,7 @@ mod tests {
 
     fn create_targets(ports: &[u16]) -> Targets {
         let probes =
-            ports.iter().map(|&port| Probe { address: ([127, 0, 0, 1], port).into(), greeting: None });
+            ports.iter().map(|&port| Probe { address: ([127, 0, 0, 1], port).into(), probe_token: None });
         Targets::from([("h0".to_owned(), probes.collect())])
     }
 

@@ -324,7 +324,7 @@ impl Cluster {
                 start.elapsed() < timeout,
                 "host {name} still runs {} after {timeout:?}, so keep it running; {}",
                 member.get_id(),
-                self.find_leave_obstacle(name).as_deref().unwrap_or("see its log")
+                self.find_leave_refusal_reason(name).as_deref().unwrap_or("see its log")
             );
             std::thread::sleep(POLL_INTERVAL);
         }

@@ -287,9 +287,10 @@ impl Cluster {
             _ => "has not left",
         };
         let hosts = status.hosts.iter().filter(|host| host.error.is_none());
-        let obstacle = hosts.into_iter().find_map(|host| self.find_leave_obstacle(&host.name));
-        let obstacle = obstacle.map(|obstacle| format!(", and {obstacle}")).unwrap_or_default();
-        format!("{} on host {} {condition}{obstacle}", member.get_id(), member.host)
+        let refusal_reason = hosts.into_iter().find_map(|host| self.find_leave_refusal_reason(&host.name));
+        let refusal_reason =
+            refusal_reason.map(|refusal_reason| format!(", and {refusal_reason}")).unwrap_or_default();
+        format!("{} on host {} {condition}{refusal_reason}", member.get_id(), member.host)
     }
 
     /// Returns every enclave of a host. The cluster's status omits those whose slot has moved.
@@ -298,10 +299,10 @@ impl Cluster {
         Ok(client.send_request::<HostReport>(Request::GetStatus { known_generation: u64::MAX })?.slots)
     }
 
-    pub(super) fn find_leave_obstacle(&self, host_name: &str) -> Option<String> {
+    pub(super) fn find_leave_refusal_reason(&self, host_name: &str) -> Option<String> {
         self.list_host_enclaves(host_name).ok()?.into_iter().find_map(|member| {
-            let obstacle = member.pending_leave.as_ref()?.obstacle.as_ref()?;
-            Some(format!("{} cannot leave host {host_name}: {obstacle}", member.get_id()))
+            let refusal_reason = member.pending_leave.as_ref()?.refusal_reason.as_ref()?;
+            Some(format!("{} cannot leave host {host_name}: {refusal_reason}", member.get_id()))
         })
     }
 }

@@ -100,7 +100,7 @@ impl Cluster {
                 progress("draining", slot_count.saturating_sub(running_count) as u64, slot_count as u64);
             }
             if start.elapsed() >= timeout {
-                let cause = shortage.or_else(|| self.find_leave_obstacle(name));
+                let cause = shortage.or_else(|| self.find_leave_refusal_reason(name));
                 if is_requested {
                     // The lease ends the drain if this request is lost.
                     send_change::<()>(client, ChangeRequest::CancelDrain).ok();

@@ -12,7 +12,7 @@ use super::capacity::{compute_member_bytes, describe_target, has_foreign_slot};
 use super::commit::CONFLICT_MESSAGE;
 use super::{Cluster, is_drained, is_reachable};
 use crate::control::{ChangeRequest, Request};
-use crate::placement::{Candidate, Planner, StandbyDemand, merge_siblings, place_standbys};
+use crate::placement::{CandidateHost, Planner, StandbyDemand, merge_siblings, place_standbys};
 use crate::status::Presence;
 use crate::{
     ArrayStatus, ClusterStatus, HostConfig, Layout, SlotHosts, StandbyLayout, StandbyPolicy, StandbyStatus,
@@ -179,7 +179,11 @@ impl Cluster {
     }
 
     /// Returns what the hosts that answer and are not drained can take, beside the members and standbys of `layout`.
-    pub(super) fn describe_available_hosts(&self, layout: &Layout, status: &ClusterStatus) -> Vec<Candidate> {
+    pub(super) fn describe_available_hosts(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+    ) -> Vec<CandidateHost> {
         let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
         let groups = Group::list_all(layout, status);
         let hosts = self.iter_available_hosts(status);
@@ -481,7 +485,7 @@ fn describe_standby_host(
     groups: &[Group],
     layout: &Layout,
     status: &ClusterStatus,
-) -> Candidate {
+) -> CandidateHost {
     let mut candidate = describe_target(host, member_bytes, layout, status);
     for group in groups {
         for standby in group.get_standbys(layout).iter().filter(|standby| standby.host == host.name) {

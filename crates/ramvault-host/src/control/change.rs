@@ -23,7 +23,7 @@ pub(crate) enum ChangeRequest {
     /// `()`: takes or renews the exclusive right to create a volume on this host, whose layout must have
     /// `base_generation`.
     ClaimHost { creation_id: u64, base_generation: Option<u64> },
-    /// `()`: ends a failed creation, and stops its founders.
+    /// `()`: ends a failed creation, and stops its initial members.
     ReleaseHost { creation_id: u64 },
     /// `()`: reserves a plan of `bytes` for this host until a layout has it, or fails if other volumes need that
     /// memory. With 0, the host ends the claim and surveys its machine.

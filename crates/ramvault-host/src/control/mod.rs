@@ -87,8 +87,13 @@ pub(crate) enum Request {
     InstallBuild,
     /// `()`, then the executable as a second message.
     GetBuild { measurement: Measurement },
-    /// `Vec<Founder>`: starts blank members for a new volume.
-    StartFounders { enclaves: Vec<FounderEnclave>, certificate: ReleaseCertificate, creation_id: u64 },
+    /// `Vec<InitialMember>`: starts blank members for a new volume.
+    #[serde(rename = "StartFounders")]
+    StartInitialMembers {
+        enclaves: Vec<InitialMemberEnclave>,
+        certificate: ReleaseCertificate,
+        creation_id: u64,
+    },
     /// `SocketAddr`: where the slot will be advertised once a layout moves it here.
     ReserveSlot { slot: SlotId },
     /// `()`. The layout is decided, or is the first one of `creation_id`. The members that it replaces leave later.
@@ -183,7 +188,7 @@ pub(crate) struct LayoutHeader {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct FounderEnclave {
+pub(crate) struct InitialMemberEnclave {
     pub slots: Vec<SlotId>,
     /// The advertised address of an enclave that already runs. Without it, the host starts one.
     pub address: Option<SocketAddr>,
@@ -192,7 +197,7 @@ pub(crate) struct FounderEnclave {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Founder {
+pub(crate) struct InitialMember {
     pub slot: SlotId,
     pub address: SocketAddr,
     pub boot_key: NodeKey,

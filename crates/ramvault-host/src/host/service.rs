@@ -284,9 +284,9 @@ impl Service {
                 *download = Some(self.directory.open_executable(measurement)?);
                 Ok(Value::Null)
             }
-            Request::StartFounders { enclaves, certificate, creation_id } => {
-                self.admit_founders(creation_id)?;
-                to_value(self.supervisor.start_founders(&enclaves, &certificate)?)
+            Request::StartInitialMembers { enclaves, certificate, creation_id } => {
+                self.admit_initial_members(creation_id)?;
+                to_value(self.supervisor.start_initial_members(&enclaves, &certificate)?)
             }
             Request::ReserveSlot { slot } => to_value(self.supervisor.reserve_slot(slot)?),
             Request::ApplyLayout { layout, creation_id } => {

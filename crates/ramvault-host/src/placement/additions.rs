@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 use ramvault_enclave::control::MAX_MEMBERS;
 
 use super::groups::{GroupPlan, MAX_ENCLAVE_BYTES};
-use super::{ArrayShape, Candidate, PlacementError, Planner};
+use super::{ArrayShape, CandidateHost, PlacementError, Planner};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct HostedGroup {
@@ -42,7 +42,7 @@ pub(crate) type AddedArrays = BTreeMap<usize, GroupPlan>;
 
 struct Addition<'a> {
     shapes: &'a [ArrayShape],
-    candidates: Vec<Candidate>,
+    candidates: Vec<CandidateHost>,
     groups: Vec<HostedGroup>,
     member_limit: usize,
     added_arrays: AddedArrays,
@@ -54,7 +54,7 @@ struct Addition<'a> {
 /// `members_per_enclave`, the volume shares no enclave with another.
 pub(crate) fn plan_added_volume(
     shapes: &[ArrayShape],
-    candidates: &[Candidate],
+    candidates: &[CandidateHost],
     groups: &[HostedGroup],
     members_per_enclave: Option<NonZeroUsize>,
 ) -> Result<AddedArrays, PlacementError> {
@@ -115,7 +115,11 @@ impl Addition<'_> {
     }
 
     /// Starts a group on `candidates` with as many of the next `max_count` arrays as fit.
-    fn start_group(&mut self, max_count: usize, candidates: Vec<Candidate>) -> Result<(), PlacementError> {
+    fn start_group(
+        &mut self,
+        max_count: usize,
+        candidates: Vec<CandidateHost>,
+    ) -> Result<(), PlacementError> {
         let shape = self.shapes[self.next_array];
         let planner = Planner { candidates, domain_limit: shape.domain_limit };
         let max_count_by_memory = (MAX_ENCLAVE_BYTES / shape.member_bytes).max(1) as usize;
@@ -184,7 +188,7 @@ mod tests {
 
     /// A fleet in three zones, with the groups of every volume that was added.
     struct Fleet {
-        candidates: Vec<Candidate>,
+        candidates: Vec<CandidateHost>,
         groups: Vec<HostedGroup>,
         shapes: Vec<ArrayShape>,
     }
@@ -192,7 +196,7 @@ mod tests {
     impl Fleet {
         /// Each volume has 10 million sectors, and a spare for each.
         fn new(host_count: usize, host_bytes: u64) -> Self {
-            let create_host = |index: usize| Candidate {
+            let create_host = |index: usize| CandidateHost {
                 name: format!("h{index}"),
                 domain: format!("zone{}", index % 3),
                 free_bytes: host_bytes,
@@ -242,7 +246,7 @@ mod tests {
         }
 
         fn count_max_caches_per_host(&self) -> usize {
-            let count_caches = |host: &Candidate| {
+            let count_caches = |host: &CandidateHost| {
                 let groups = self.groups.iter().filter(|group| group.hosts.contains(&host.name));
                 groups.map(|group| group.cache_count).sum()
             };

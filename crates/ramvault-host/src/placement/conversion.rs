@@ -4,7 +4,7 @@
 //! far an interrupted conversion has come.
 
 use super::groups::{compute_enclave_bytes, search_groupings};
-use super::{ArrayShape, Candidate, GroupingPolicy, PlacementError, Planner, VolumePlan};
+use super::{ArrayShape, CandidateHost, GroupingPolicy, PlacementError, Planner, VolumePlan};
 
 #[derive(Clone, Debug)]
 pub(crate) struct CurrentArray {
@@ -25,7 +25,7 @@ pub(crate) enum ConversionStep {
 /// Chooses the groups as [`super::plan_volume`] does, for `candidates` that hold nothing yet.
 pub(crate) fn plan_conversion(
     shapes: &[ArrayShape],
-    candidates: &[Candidate],
+    candidates: &[CandidateHost],
     policy: GroupingPolicy,
     arrays: &[CurrentArray],
 ) -> Result<VolumePlan, PlacementError> {

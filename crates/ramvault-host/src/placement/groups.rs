@@ -8,7 +8,7 @@ use std::num::NonZeroUsize;
 use ramvault_enclave::MAX_TABLE_BYTES;
 use ramvault_enclave::control::MAX_MEMBERS;
 
-use super::{Candidate, Location, PlacementError, Planner, StandbyDemand, place_standbys};
+use super::{CandidateHost, Location, PlacementError, Planner, StandbyDemand, place_standbys};
 use crate::layout::is_zonal_tolerance;
 use crate::{SlotId, StandbyPolicy};
 
@@ -119,7 +119,7 @@ fn get_domain_limit(shapes: &[ArrayShape], arrays: &[usize]) -> usize {
 }
 
 /// Returns the default limit, or the least higher one with which the hosts can hold one group of all arrays.
-fn compute_enclave_limit(shapes: &[ArrayShape], candidates: &[Candidate]) -> usize {
+fn compute_enclave_limit(shapes: &[ArrayShape], candidates: &[CandidateHost]) -> usize {
     let slot_count = shapes.iter().map(|shape| shape.slot_count).max().unwrap_or(0);
     let domain_limit = shapes.iter().map(|shape| shape.domain_limit).min().unwrap_or(0);
     let mut host_counts = BTreeMap::<&str, usize>::new();
@@ -174,7 +174,7 @@ fn has_standby_capacity(
 /// Plans a volume whose last array in `shapes` is the cache array.
 pub(crate) fn plan_volume(
     shapes: &[ArrayShape],
-    candidates: &[Candidate],
+    candidates: &[CandidateHost],
     policy: GroupingPolicy,
 ) -> Result<VolumePlan, PlacementError> {
     search_groupings(
@@ -190,7 +190,7 @@ pub(crate) fn plan_volume(
 /// standbys. Otherwise it takes the fewest groups that `is_permitted` accepts and `place_groups` can place.
 pub(super) fn search_groupings(
     shapes: &[ArrayShape],
-    candidates: &[Candidate],
+    candidates: &[CandidateHost],
     policy: GroupingPolicy,
     is_permitted: impl Fn(&[Vec<usize>]) -> bool,
     place_groups: impl Fn(&mut Planner, &[Vec<usize>]) -> Result<Vec<Vec<Location>>, PlacementError>,
@@ -200,7 +200,7 @@ pub(super) fn search_groupings(
         policy.members_per_enclave.map(NonZeroUsize::get).filter(|&limit| limit < shapes.len());
     let enclave_limit =
         (member_limit.is_none() && !policy.is_local).then(|| compute_enclave_limit(shapes, candidates));
-    let candidates = candidates.iter().map(|host| Candidate {
+    let candidates = candidates.iter().map(|host| CandidateHost {
         enclave_limit,
         free_port_count: host.free_port_count.saturating_sub(usize::from(policy.is_shared())),
         ..host.clone()

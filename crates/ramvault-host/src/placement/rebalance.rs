@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use super::Candidate;
+use super::CandidateHost;
 
 #[derive(Clone, Debug)]
 pub(crate) struct PlacedEnclave {
@@ -19,7 +19,7 @@ pub(crate) struct PlacedEnclave {
 /// Each move is the one that most lowers the sum of the squares of the hosts' loads. None makes an array's largest
 /// domain larger, or concentrates it on a host. No host both gives and takes, so no enclave moves twice.
 pub(crate) fn plan_rebalance(
-    mut hosts: Vec<Candidate>,
+    mut hosts: Vec<CandidateHost>,
     mut enclaves: Vec<PlacedEnclave>,
 ) -> Vec<(usize, usize)> {
     let domains = Vec::from_iter(BTreeSet::from_iter(hosts.iter().map(|host| host.domain.clone())));

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::{Candidate, Location, PlacementError, Planner, count_in_domain, count_on_host};
+use super::{CandidateHost, Location, PlacementError, Planner, count_in_domain, count_on_host};
 use crate::StandbyPolicy;
 
 /// What one group has, and what one more standby of it needs.
@@ -54,8 +54,9 @@ impl StandbyDemand {
         let uncovered = self.list_uncovered_hosts();
         let standbys = Vec::from_iter(self.free_standbys.iter().map(|(standby, _)| standby.clone()));
         let can_serve =
-            |host: &Candidate, slot: &Location| slot.domain == host.domain && slot.host != host.name;
-        let count_covered = |host: &Candidate| uncovered.iter().filter(|slot| can_serve(host, slot)).count();
+            |host: &CandidateHost, slot: &Location| slot.domain == host.domain && slot.host != host.name;
+        let count_covered =
+            |host: &CandidateHost| uncovered.iter().filter(|slot| can_serve(host, slot)).count();
         let eligible = planner.candidates.iter_mut().filter(|host| {
             host.has_capacity(self.enclave_bytes)
                 && self.slots.iter().any(|slot| can_serve(host, slot))

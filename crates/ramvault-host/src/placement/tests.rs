@@ -11,8 +11,8 @@ const SHARED: GroupingPolicy = GroupingPolicy { members_per_enclave: None, is_lo
 const LITERAL: GroupingPolicy = GroupingPolicy { members_per_enclave: Some(NonZeroUsize::MIN), ..SHARED };
 
 /// Creates one host per (domain index, free bytes) pair, named by its index.
-fn create_hosts(hosts: impl IntoIterator<Item = (usize, u64)>) -> Vec<Candidate> {
-    let candidates = hosts.into_iter().enumerate().map(|(index, (domain, free_bytes))| Candidate {
+fn create_hosts(hosts: impl IntoIterator<Item = (usize, u64)>) -> Vec<CandidateHost> {
+    let candidates = hosts.into_iter().enumerate().map(|(index, (domain, free_bytes))| CandidateHost {
         name: index.to_string(),
         domain: domain.to_string(),
         free_bytes,
@@ -23,7 +23,7 @@ fn create_hosts(hosts: impl IntoIterator<Item = (usize, u64)>) -> Vec<Candidate>
     candidates.collect()
 }
 
-fn create_separate_hosts(host_count: usize) -> Vec<Candidate> {
+fn create_separate_hosts(host_count: usize) -> Vec<CandidateHost> {
     create_hosts((0..host_count).map(|domain| (domain, 1000 * GIB)))
 }
 
@@ -196,7 +196,7 @@ fn a_conversion_is_refused_if_the_first_arrays_hosts_cannot_hold_its_group() {
 fn list_placed_enclaves(
     plan: &VolumePlan,
     shapes: &[ArrayShape],
-    hosts: &mut [Candidate],
+    hosts: &mut [CandidateHost],
 ) -> Vec<PlacedEnclave> {
     let place_enclave = |(name, slots): (String, Vec<crate::SlotId>)| {
         let host: usize = name.parse().unwrap();

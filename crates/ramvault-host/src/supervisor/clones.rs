@@ -64,7 +64,9 @@ impl Supervisor {
         let member = self.shared.start_clone(id, reservation.address(), certificate)?;
         member.set_array(&array, None, None);
         // It listens before it reports its boot key. After a failure, `get_refusal` has the cause.
-        member.wait_for_attestation(id, std::time::Instant::now() + super::founders::BOOT_TIMEOUT).ok();
+        member
+            .wait_for_attestation(id, std::time::Instant::now() + super::initial_members::BOOT_TIMEOUT)
+            .ok();
         Ok(member)
     }
 }

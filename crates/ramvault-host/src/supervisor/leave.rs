@@ -21,7 +21,8 @@ pub struct PendingLeave {
     /// How many more voters the array must still be able to lose afterwards.
     pub margin: u8,
     /// Why the enclave has not left, if that is known.
-    pub obstacle: Option<String>,
+    #[serde(rename = "obstacle")]
+    pub refusal_reason: Option<String>,
     /// Set if the enclave stays until this one has filled its table.
     #[serde(default)]
     pub successor: Option<SuccessorStatus>,
@@ -54,6 +55,6 @@ impl fmt::Display for PendingLeave {
             }
             None => {}
         }
-        self.obstacle.iter().try_for_each(|obstacle| write!(formatter, ": {obstacle}"))
+        self.refusal_reason.iter().try_for_each(|refusal_reason| write!(formatter, ": {refusal_reason}"))
     }
 }

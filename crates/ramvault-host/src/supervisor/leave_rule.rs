@@ -3,8 +3,8 @@
 //! A voter gives up its slot without a successor only for a drain, or if a command has named its occupancy in
 //! the layout. A layout that merely omits it or describes another member may be old or wrong.
 
-use ramvault_enclave::control::MemberRequest;
-use ramvault_protocol::{ArrayId, PrefillKind, Slot, SlotSet};
+use ramvault_enclave::control::{LeaveCondition, MemberRequest};
+use ramvault_protocol::{ArrayId, PrefillKind, Slot, SlotSet, UNATTAINABLE_MARGIN};
 
 use super::enclave::HostedMember;
 use super::leave::{LeaveCause, PendingLeave};
@@ -12,9 +12,8 @@ use super::slot::SlotState;
 use super::table::SlotTable;
 use crate::{Layout, SlotId};
 
-/// No array has this margin.
-const UNATTAINABLE_MARGIN: u8 = u8::MAX;
-const UNNAMED_VOTER_OBSTACLE: &str = "it has no successor, and no command has named it; run `upgrade` again";
+const UNNAMED_VOTER_REFUSAL_REASON: &str =
+    "it has no successor, and no command has named it; run `upgrade` again";
 
 /// What the layout permits for the previous member of a slot.
 pub(super) struct LeavePolicy {
@@ -39,7 +38,7 @@ impl LeavePolicy {
 
 /// Returns a request that a member obeys only if it does not vote when the request arrives.
 pub(super) fn create_cancellation() -> MemberRequest {
-    MemberRequest::Leave { margin: UNATTAINABLE_MARGIN, companions: SlotSet::default() }
+    MemberRequest::Leave(LeaveCondition::NotVoter)
 }
 
 impl SlotTable {
@@ -51,28 +50,33 @@ impl SlotTable {
         })
     }
 
-    /// Returns the leave that `member` of `slot` needs. It is not requested while it has an obstacle.
+    /// Returns the leave that `member` of `slot` needs. It is not requested while it has a `refusal_reason`.
     pub fn get_pending_leave(&self, slot: &SlotState, member: &HostedMember) -> Option<PendingLeave> {
         if let Some(margins) = &self.drain_margins {
             let margin = margins.get(&slot.id.array).copied().unwrap_or(UNATTAINABLE_MARGIN);
-            return Some(PendingLeave { cause: LeaveCause::Drain, margin, obstacle: None, successor: None });
+            return Some(PendingLeave {
+                cause: LeaveCause::Drain,
+                margin,
+                refusal_reason: None,
+                successor: None,
+            });
         }
         let (cause, successor) = (slot.get_leave_cause(member)?, self.describe_successor(slot, member));
         let policy = self.leave_policies.get(&slot.id);
         let is_foreign = member.get_array_id() != policy.map(|policy| policy.array_id);
         let is_permitted = successor.is_some() || self.may_vacate_slot(slot.id, member);
-        let obstacle = match member.is_voter() {
+        let refusal_reason = match member.is_voter() {
             true if is_foreign => {
                 Some("it votes in an array that the host's layout does not list".to_owned())
             }
-            true if !is_permitted => Some(UNNAMED_VOTER_OBSTACLE.to_owned()),
-            _ => self.find_build_obstacle(slot).or_else(|| self.find_site_obstacle(slot)),
+            true if !is_permitted => Some(UNNAMED_VOTER_REFUSAL_REASON.to_owned()),
+            _ => self.find_build_refusal_reason(slot).or_else(|| self.find_site_refusal_reason(slot)),
         };
         let margin = policy.map_or(UNATTAINABLE_MARGIN, |policy| match successor {
             Some(_) => policy.margin.min(policy.max_margin),
             None => policy.margin,
         });
-        Some(PendingLeave { cause, margin, obstacle, successor })
+        Some(PendingLeave { cause, margin, refusal_reason, successor })
     }
 
     /// The member's role may change before the request arrives, so each request is safe for a voter.
@@ -82,14 +86,17 @@ impl SlotTable {
         member: &HostedMember,
         leave: PendingLeave,
     ) -> Option<MemberRequest> {
-        let (margin, companions) = (leave.margin, SlotSet::default());
+        let (margin, co_leaving_slots) = (leave.margin, SlotSet::default());
         Some(match leave {
-            PendingLeave { obstacle: Some(_), .. } => return None,
-            PendingLeave { cause: LeaveCause::Drain, .. } => {
-                MemberRequest::Leave { margin, companions: self.list_co_leaving_slots(id) }
-            }
+            PendingLeave { refusal_reason: Some(_), .. } => return None,
+            PendingLeave { cause: LeaveCause::Drain, .. } => MemberRequest::Leave(LeaveCondition::Margin {
+                margin,
+                co_leaving_slots: self.list_co_leaving_slots(id),
+            }),
             PendingLeave { successor: Some(_), .. } => MemberRequest::HandOver { margin },
-            _ if self.may_vacate_slot(id, member) => MemberRequest::Leave { margin, companions },
+            _ if self.may_vacate_slot(id, member) => {
+                MemberRequest::Leave(LeaveCondition::Margin { margin, co_leaving_slots })
+            }
             _ => create_cancellation(),
         })
     }
@@ -97,7 +104,7 @@ impl SlotTable {
     /// Returns this host's other slots of the same array.
     fn list_co_leaving_slots(&self, id: SlotId) -> SlotSet {
         let slots = self.slots.range(SlotId { slot: 0, ..id }..=SlotId { slot: u8::MAX, ..id });
-        let companions = slots.filter(|(other, slot)| **other != id && !slot.members.is_empty());
-        companions.map(|(other, _)| Slot(other.slot)).collect()
+        let other_slots = slots.filter(|(other, slot)| **other != id && !slot.members.is_empty());
+        other_slots.map(|(other, _)| Slot(other.slot)).collect()
     }
 }

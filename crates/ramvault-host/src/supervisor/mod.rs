@@ -9,7 +9,7 @@ mod dead_members;
 mod discovery;
 mod enclave;
 mod erasure;
-mod founders;
+mod initial_members;
 mod launcher;
 mod leave;
 mod leave_rule;
@@ -155,10 +155,10 @@ impl Supervisor {
         let arrays: Vec<_> = arrays.collect();
         let own_slots = BTreeSet::from_iter(layout.get_host_slots(&self.config.name));
         self.change_table(|table| {
-            // When only a standby has changed, the ports and the founders of a command stay.
+            // When only a standby has changed, the ports and the initial members of a command stay.
             let is_new = table.generation.replace(layout.generation) != Some(layout.generation);
             for slot in table.slots.values_mut().filter(|slot| !own_slots.contains(&slot.id)) {
-                if is_new || !(matches!(slot.intent, Intent::Keep) || slot.is_founder()) {
+                if is_new || !(matches!(slot.intent, Intent::Keep) || slot.is_initial_member()) {
                     slot.intent = Intent::Vacate;
                 }
             }

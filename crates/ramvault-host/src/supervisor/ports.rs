@@ -108,7 +108,7 @@ impl SlotTable {
     }
 
     /// Returns why no member could replace one of `slot` that leaves.
-    pub fn find_site_obstacle(&self, slot: &SlotState) -> Option<String> {
+    pub fn find_site_refusal_reason(&self, slot: &SlotState) -> Option<String> {
         (slot.get_target().is_some() && slot.get_target_member().is_none() && self.find_site(slot).is_none())
             .then(|| "its successor waits until another enclave of this host has been replaced".to_owned())
     }

@@ -107,7 +107,7 @@ impl RefillProgress {
 }
 
 #[derive(Clone, Copy)]
-struct Candidate {
+struct WaitingJoiner {
     id: SlotId,
     /// How many more members the array can lose.
     margin: isize,
@@ -118,7 +118,7 @@ struct Candidate {
 
 /// Returns the joiners that may refill: those of the first `array_count` arrays that make progress, and the
 /// stalled ones before them. One joiner per array is enough, because its decoders serve the others too.
-fn select_joiners(mut candidates: Vec<Candidate>, array_count: usize) -> BTreeSet<SlotId> {
+fn select_joiners(mut candidates: Vec<WaitingJoiner>, array_count: usize) -> BTreeSet<SlotId> {
     candidates.sort_by_key(|candidate| (candidate.margin, candidate.is_home, candidate.id));
     let (mut selected, mut served_arrays) = (BTreeSet::new(), BTreeSet::new());
     let mut stall_timeout = STALL_TIMEOUT;
@@ -171,7 +171,7 @@ impl RepairBudget {
             }
             let geometry = array.genesis.geometry;
             let down_count = geometry.slot_count().saturating_sub(progress.voter_count?);
-            Some(Candidate {
+            Some(WaitingJoiner {
                 id,
                 margin: geometry.loss_tolerance() as isize - down_count as isize,
                 is_home: array.role == ArrayRole::Home,
@@ -219,7 +219,7 @@ mod tests {
 
     /// Takes `(array, slot, margin, is_stalled)` for each joiner.
     fn select(joiners: &[(usize, u8, isize, bool)]) -> Vec<(usize, u8)> {
-        let candidates = joiners.iter().map(|&(array, slot, margin, is_stalled)| Candidate {
+        let candidates = joiners.iter().map(|&(array, slot, margin, is_stalled)| WaitingJoiner {
             id: SlotId { array, slot },
             margin,
             is_home: array != CACHE,
@@ -261,7 +261,7 @@ mod tests {
         let count_selected = |idle_seconds| {
             let idle_time = Duration::from_secs(idle_seconds);
             let create_candidate =
-                |array| Candidate { id: SlotId { array, slot: 0 }, margin: 1, is_home: true, idle_time };
+                |array| WaitingJoiner { id: SlotId { array, slot: 0 }, margin: 1, is_home: true, idle_time };
             select_joiners((0..32).map(create_candidate).collect(), 2).len()
         };
         assert_eq!([0, 1, 2, 4, 8, 16].map(count_selected), [2, 3, 4, 5, 6, 32]);

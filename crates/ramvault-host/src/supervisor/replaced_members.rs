@@ -101,12 +101,12 @@ impl Supervisor {
     pub(crate) fn list_hung_members(&self) -> Vec<HungMember> {
         let table = self.shared.table.lock();
         let describe_member = |slot: &SlotState, member: &HostedMember| {
-            let is_obstacle = || {
+            let is_blocking = || {
                 member.enclave.is_shared()
                     || slot.members.len() > 1
                     || table.get_pending_leave(slot, member).is_some()
             };
-            let array_id = member.get_array_id().filter(|_| member.is_unresponsive() && is_obstacle())?;
+            let array_id = member.get_array_id().filter(|_| member.is_unresponsive() && is_blocking())?;
             Some(HungMember::new(slot.id, member, array_id))
         };
         let members =

@@ -62,7 +62,7 @@ pub(super) struct Target {
     pub label: EnclaveLabel,
     /// Whether its member starts in an enclave that other slots may share.
     pub is_shared: bool,
-    /// Absent for a founder until its volume has a layout.
+    /// Absent for an initial member until its volume has a layout.
     pub array: Option<(ArrayId, Arc<ArrayLayout>)>,
 }
 
@@ -133,7 +133,7 @@ impl SlotState {
     }
 
     /// Returns whether its member waits for a layout that has its volume.
-    pub fn is_founder(&self) -> bool {
+    pub fn is_initial_member(&self) -> bool {
         self.get_target().is_some_and(|target| target.array.is_none())
     }
 

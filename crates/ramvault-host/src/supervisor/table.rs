@@ -170,7 +170,7 @@ impl SlotTable {
     }
 
     /// Returns why the target of `slot` could not replace a member that leaves.
-    pub fn find_build_obstacle(&self, slot: &SlotState) -> Option<String> {
+    pub fn find_build_refusal_reason(&self, slot: &SlotState) -> Option<String> {
         match self.build_checks.get(&slot.get_target()?.certificate.measurement) {
             Some(Ok(())) => None,
             Some(Err(error)) => Some(format!("its successor cannot start: {}", error.cause)),
@@ -283,8 +283,8 @@ impl SlotTable {
         let label =
             member.map(|member| member.enclave.label).or(slot.get_target().map(|target| target.label))?;
         let mut pending_leave = member.and_then(|member| self.get_pending_leave(slot, member));
-        if let Some(leave) = pending_leave.as_mut().filter(|leave| leave.obstacle.is_none()) {
-            leave.obstacle = describe_obstacle(answer.as_ref());
+        if let Some(leave) = pending_leave.as_mut().filter(|leave| leave.refusal_reason.is_none()) {
+            leave.refusal_reason = describe_refusal_reason(answer.as_ref());
         }
         Some(SlotStatus {
             array: slot.id.array,
@@ -310,7 +310,7 @@ impl SlotTable {
     }
 }
 
-fn describe_obstacle(answer: Option<&EnclaveStatus>) -> Option<String> {
+fn describe_refusal_reason(answer: Option<&EnclaveStatus>) -> Option<String> {
     let Some(answer) = answer else { return Some("the enclave does not answer".to_owned()) };
     if answer.has_unreachable_successor {
         return Some("the signer cannot reach its successor; a connected signer repeats the test".to_owned());

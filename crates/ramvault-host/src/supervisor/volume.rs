@@ -15,7 +15,7 @@ pub(crate) struct VolumeEvidence {
     /// Of the members that a record lists.
     array_ids: BTreeSet<ArrayId>,
     /// Of the members that wait for their first layout.
-    founder_keys: Vec<NodeKey>,
+    initial_member_keys: Vec<NodeKey>,
 }
 
 impl VolumeEvidence {
@@ -24,12 +24,13 @@ impl VolumeEvidence {
         !self.array_ids.is_subset(&layout.arrays.iter().map(|array| array.genesis.compute_id()).collect())
     }
 
-    /// Returns whether the host runs members or founders, and they belong to `layout`.
+    /// Returns whether the host runs members or initial members, and they belong to `layout`.
     pub fn confirms_layout(&self, layout: &Layout) -> bool {
-        let mut founders = layout.arrays.iter().flat_map(|array| &array.genesis.founders);
+        let mut initial_members = layout.arrays.iter().flat_map(|array| &array.genesis.founders);
         !self.contradicts_layout(layout)
             && (!self.array_ids.is_empty()
-                || founders.any(|founder| self.founder_keys.contains(&founder.key)))
+                || initial_members
+                    .any(|initial_member| self.initial_member_keys.contains(&initial_member.key)))
     }
 }
 
@@ -42,7 +43,7 @@ impl Supervisor {
         }
         for member in self.shared.monitor.list_members() {
             if !member.may_hold_shards() {
-                evidence.founder_keys.extend(member.get_key());
+                evidence.initial_member_keys.extend(member.get_key());
             } else if member.read_last_status(|_| ()).is_none() {
                 member.wait_for_status(start, start + STATUS_TIMEOUT);
             }

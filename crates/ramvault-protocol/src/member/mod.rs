@@ -28,7 +28,7 @@ pub use self::inspection::{HeldShard, ShardLocation};
 pub use self::memory_plan::MemoryPlan;
 pub use self::recovery::prefill::{PrefillKind, PrefillStage, PrefillStatus};
 use self::replication::labels::ReplyKind;
-pub use self::seal::leave::LeaveRefusal;
+pub use self::seal::leave::{LeaveRefusal, UNATTAINABLE_MARGIN};
 pub use self::status::{Counters, MemberStatus, Role};
 pub use self::storage::cell::CellLayout;
 pub use self::storage::table::TableMemory;

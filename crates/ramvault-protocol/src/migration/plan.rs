@@ -19,13 +19,13 @@ pub(super) struct Plan<'a, E> {
 }
 
 /// The arrays that answered, by index.
-pub(super) struct Survey<E> {
+pub(super) struct VolumeSurvey<E> {
     arrays: Vec<Option<ArraySurvey>>,
     /// Why one of the other arrays did not. It is a loss if any of them is lost.
     failure: Option<E>,
 }
 
-impl<E> Survey<E> {
+impl<E> VolumeSurvey<E> {
     /// The survey must come from `probe_volume`.
     pub fn get_cache(&self) -> ArraySurvey {
         self.arrays.last().copied().flatten().expect("the cache array is last, and has answered")
@@ -125,7 +125,7 @@ impl Migration {
         environment: &E,
         side: Side,
         volume: &VolumeDescription,
-    ) -> Result<Survey<E::Error>, E> {
+    ) -> Result<VolumeSurvey<E::Error>, E> {
         self.probe_arrays(environment, side, volume, |missing| !missing.contains(&ArrayName::Cache)).await
     }
 
@@ -136,11 +136,11 @@ impl Migration {
         side: Side,
         volume: &VolumeDescription,
         is_sufficient: impl Fn(&[ArrayName]) -> bool,
-    ) -> Result<Survey<E::Error>, E> {
+    ) -> Result<VolumeSurvey<E::Error>, E> {
         let step = Step::Probe(side);
         environment.report_progress(step, 0, 1);
         let create_error = |cause| self.create_error::<E>(volume, step, cause);
-        let (mut survey, mut missing) = (Survey { arrays: Vec::new(), failure: None }, Vec::new());
+        let (mut survey, mut missing) = (VolumeSurvey { arrays: Vec::new(), failure: None }, Vec::new());
         for (index, result) in environment.probe(side).await.map_err(create_error)?.into_iter().enumerate() {
             survey.arrays.push(result.as_ref().ok().copied());
             let Err(cause) = result else { continue };
@@ -164,7 +164,7 @@ impl Migration {
         &self,
         environment: &E,
         source_epoch: Epoch,
-    ) -> Result<(Survey<E::Error>, Epoch), E> {
+    ) -> Result<(VolumeSurvey<E::Error>, Epoch), E> {
         let target = self.probe_volume(environment, Side::Target, &self.target).await?;
         let epoch = target.iter_arrays().map(|array| array.epoch).fold(source_epoch, Epoch::max);
         // The source's reader, the importer and the target's first signer each need one.
@@ -174,7 +174,10 @@ impl Migration {
         Ok((target, epoch))
     }
 
-    pub(super) fn check_complete<E: Environment>(&self, target: &mut Survey<E::Error>) -> Result<(), E> {
+    pub(super) fn check_complete<E: Environment>(
+        &self,
+        target: &mut VolumeSurvey<E::Error>,
+    ) -> Result<(), E> {
         let step = Step::Probe(Side::Target);
         target.failure.take().map_or(Ok(()), |cause| Err(self.create_error::<E>(&self.target, step, cause)))
     }
@@ -182,7 +185,7 @@ impl Migration {
     pub(super) fn check_signer<E>(
         &self,
         side: Side,
-        survey: &Survey<E>,
+        survey: &VolumeSurvey<E>,
     ) -> std::result::Result<(), MigrationError<E>> {
         match self.may_fence_signer || survey.iter_arrays().all(|array| !array.is_owner_connected) {
             true => Ok(()),
@@ -190,7 +193,7 @@ impl Migration {
         }
     }
 
-    fn check_target<E>(&self, target: &Survey<E>) -> std::result::Result<(), MigrationError<E>> {
+    fn check_target<E>(&self, target: &VolumeSurvey<E>) -> std::result::Result<(), MigrationError<E>> {
         match target.find_other_lifecycle(&[Lifecycle::Importing { source: self.source.id }]) {
             Some(Lifecycle::Active) => Err(MigrationError::TargetNotImporting),
             Some(lifecycle) => Err(MigrationError::WrongLifecycle { side: Side::Target, lifecycle }),

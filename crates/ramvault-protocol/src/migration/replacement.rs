@@ -5,7 +5,7 @@
 //! commits the name. A migration to the failed target attaches in the opposite order. So either its attachment of that
 //! target is fenced, or its attach of the source comes later, and then fails or makes the commit fail.
 
-use super::plan::Survey;
+use super::plan::VolumeSurvey;
 use super::{Environment, Migration, MigrationError, Result, Side, VolumeDescription};
 use crate::volume::{ArrayName, AttachCondition};
 use crate::{Lifecycle, RecordFormat};
@@ -21,7 +21,7 @@ impl Migration {
     /// Returns the one of `failed_targets` that the source names, or `None` if it is active or names the target.
     pub(super) async fn find_named_failed_target<'a, E: Environment>(
         &self,
-        source: &Survey<E::Error>,
+        source: &VolumeSurvey<E::Error>,
         failed_targets: &'a [FailedTarget<E>],
     ) -> Result<Option<&'a FailedTarget<E>>, E> {
         for FailedTarget { volume, .. } in failed_targets {

@@ -5,7 +5,7 @@ mod survey;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use self::survey::Survey;
+use self::survey::PeerSurvey;
 pub use self::survey::{PeerAnswer, PeerView};
 use crate::message::Body;
 use crate::{
@@ -59,7 +59,7 @@ pub struct Service {
     incumbent_join_segment: Option<Segment>,
     dead_members: Vec<NodeKey>,
     exited_members: Vec<NodeKey>,
-    survey: Survey,
+    survey: PeerSurvey,
     outbox: VecDeque<Transmit>,
 }
 
@@ -79,7 +79,7 @@ impl Service {
             incumbent_join_segment: policy.incumbent.map(|(join_segment, _)| join_segment),
             dead_members: Vec::new(),
             exited_members: Vec::new(),
-            survey: Survey::default(),
+            survey: PeerSurvey::default(),
             outbox: VecDeque::new(),
         };
         if let Some((join_segment, margin)) = policy.incumbent {

@@ -43,7 +43,7 @@ pub struct PeerAnswer {
 }
 
 #[derive(Default)]
-pub(super) struct Survey {
+pub(super) struct PeerSurvey {
     /// At most one per slot.
     answers: Vec<(Timestamp, PeerAnswer)>,
     round_trips: BTreeMap<Slot, RoundTrips>,
@@ -75,7 +75,7 @@ impl RoundTrips {
     }
 }
 
-impl Survey {
+impl PeerSurvey {
     /// Forgets the earlier answers of `slots`, whose members may have died since.
     pub(super) fn create_probes(
         &mut self,

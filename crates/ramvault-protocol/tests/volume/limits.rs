@@ -11,7 +11,7 @@ use ramvault_protocol::volume::{
 
 use crate::checker::parse_plaintext;
 use crate::model::UNAVAILABILITY;
-use crate::world::{CACHE, SECOND, World, create_world};
+use crate::simulation::{CACHE, SECOND, Simulation, create_simulation};
 
 fn create_unavailable_error(array: ArrayName) -> VolumeError {
     VolumeError::Unavailable(UnavailableCause::Array { array, cause: *UNAVAILABILITY })
@@ -19,140 +19,142 @@ fn create_unavailable_error(array: ArrayName) -> VolumeError {
 
 #[test]
 fn invalid_arguments_are_refused_and_send_nothing() {
-    let mut world = World::new(128, 2, 64, VolumeConfig::default());
-    let signer = world.attach_signer();
+    let mut simulation = Simulation::new(128, 2, 64, VolumeConfig::default());
+    let signer = simulation.attach_signer();
     let short = SectorWrite {
         sector: 0,
         body: Some(Arc::new(SecretBytes::zeroed(7).into())),
         expected_version: None,
     };
     let cases = [
-        (world.read(signer, 128), InvalidArgument::SectorOutOfRange { sector: 128, capacity: 128 }),
+        (simulation.read(signer, 128), InvalidArgument::SectorOutOfRange { sector: 128, capacity: 128 }),
         (
-            world.submit(signer, Operation::Write(short)),
+            simulation.submit(signer, Operation::Write(short)),
             InvalidArgument::BodyLength { expected: 8, actual: 7 },
         ),
-        (world.write_batch(signer, &[]), InvalidArgument::BatchLength { actual: 0, limit: 64 }),
-        (world.write_batch(signer, &[1; 65]), InvalidArgument::BatchLength { actual: 65, limit: 64 }),
-        (world.write_batch(signer, &[3, 3]), InvalidArgument::DuplicateSector { sector: 3 }),
+        (simulation.write_batch(signer, &[]), InvalidArgument::BatchLength { actual: 0, limit: 64 }),
+        (simulation.write_batch(signer, &[1; 65]), InvalidArgument::BatchLength { actual: 65, limit: 64 }),
+        (simulation.write_batch(signer, &[3, 3]), InvalidArgument::DuplicateSector { sector: 3 }),
     ];
     for (record, cause) in cases {
-        assert_eq!(world.get_result(record), Some(&Err(cause.into())));
+        assert_eq!(simulation.get_result(record), Some(&Err(cause.into())));
     }
-    assert!((0..=CACHE).all(|array| !world.run_round_trip(signer, array)));
+    assert!((0..=CACHE).all(|array| !simulation.run_round_trip(signer, array)));
 }
 
 #[test]
 fn timed_out_writes_count_against_the_write_limit() {
     let config = VolumeConfig { max_open_operations: 2, max_open_writes: 2, ..VolumeConfig::default() };
-    let mut world = World::new(64, 1, 16, config);
-    let signer = world.attach_signer();
-    let [_, _, third] = [0, 1, 2].map(|sector| world.write(signer, sector));
+    let mut simulation = Simulation::new(64, 1, 16, config);
+    let signer = simulation.attach_signer();
+    let [_, _, third] = [0, 1, 2].map(|sector| simulation.write(signer, sector));
     assert_eq!(
-        world.get_result(third),
+        simulation.get_result(third),
         Some(&Err(VolumeError::Overloaded(Overload::OpenOperations { limit: 2 })))
     );
 
-    world.advance_time(signer, 6 * SECOND);
-    let refused = world.write(signer, 3);
+    simulation.advance_time(signer, 6 * SECOND);
+    let refused = simulation.write(signer, 3);
     let overload = Overload::OpenWrites { array: ArrayName::Cache, limit: 2 };
-    assert_eq!(world.get_result(refused), Some(&Err(VolumeError::Overloaded(overload))));
+    assert_eq!(simulation.get_result(refused), Some(&Err(VolumeError::Overloaded(overload))));
 
-    world.run_all_arrays(signer);
-    let accepted = world.write(signer, 3);
-    world.run_all_arrays(signer);
-    assert_eq!(world.get_written_version(accepted).counter, 3);
+    simulation.run_all_arrays(signer);
+    let accepted = simulation.write(signer, 3);
+    simulation.run_all_arrays(signer);
+    assert_eq!(simulation.get_written_version(accepted).counter, 3);
 }
 
 #[test]
 fn a_silent_home_cannot_fill_the_cache_array() {
-    let mut world = create_world(WriteRouting::AlwaysCache);
-    let signer = world.attach_signer();
-    let blocked = world.find_sectors(1).into_iter().map(|sector| world.write(signer, sector)).max().unwrap();
+    let mut simulation = create_simulation(WriteRouting::AlwaysCache);
+    let signer = simulation.attach_signer();
+    let blocked =
+        simulation.find_sectors(1).into_iter().map(|sector| simulation.write(signer, sector)).max().unwrap();
     let healthy: Vec<_> =
-        world.find_sectors(0).into_iter().map(|sector| world.write(signer, sector)).collect();
-    world.run_arrays(signer, &[0, CACHE]);
-    assert!(healthy.iter().all(|&write| matches!(world.get_result(write), Some(Ok(_)))));
+        simulation.find_sectors(0).into_iter().map(|sector| simulation.write(signer, sector)).collect();
+    simulation.run_arrays(signer, &[0, CACHE]);
+    assert!(healthy.iter().all(|&write| matches!(simulation.get_result(write), Some(Ok(_)))));
 
-    world.advance_time(signer, 6 * SECOND);
-    world.run_arrays(signer, &[0, CACHE]);
-    let lines = world.arrays[CACHE].iter_plaintexts().map(|line| parse_plaintext(line).0);
-    assert_eq!(lines.filter(|sector| world.find_sectors(1).contains(sector)).count(), 8);
+    simulation.advance_time(signer, 6 * SECOND);
+    simulation.run_arrays(signer, &[0, CACHE]);
+    let lines = simulation.arrays[CACHE].iter_plaintexts().map(|line| parse_plaintext(line).0);
+    assert_eq!(lines.filter(|sector| simulation.find_sectors(1).contains(sector)).count(), 8);
     assert!(matches!(
-        world.get_result(blocked),
+        simulation.get_result(blocked),
         Some(Err(VolumeError::Overloaded(Overload::CacheLines { .. })))
     ));
 }
 
 #[test]
 fn an_unavailable_home_refuses_only_its_own_sectors_with_the_cause() {
-    let mut world = create_world(WriteRouting::Automatic);
-    let signer = world.attach_signer();
-    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
-    let writes = [0, 1].map(|home| world.write(signer, world.find_sectors(home)[0]));
-    world.advance_time(signer, std::time::Duration::from_millis(100));
-    assert_eq!(world.get_result(writes[1]), Some(&Err(create_unavailable_error(ArrayName::Home(1)))));
+    let mut simulation = create_simulation(WriteRouting::Automatic);
+    let signer = simulation.attach_signer();
+    simulation.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    let writes = [0, 1].map(|home| simulation.write(signer, simulation.find_sectors(home)[0]));
+    simulation.advance_time(signer, std::time::Duration::from_millis(100));
+    assert_eq!(simulation.get_result(writes[1]), Some(&Err(create_unavailable_error(ArrayName::Home(1)))));
 
-    world.deliver_event(signer, 1, ArrayEvent::Availability(Ok(())));
-    let retry = world.write(signer, world.find_sectors(1)[0]);
-    world.run_all_arrays(signer);
-    assert!(world.get_written_version(writes[0]) < world.get_written_version(retry));
+    simulation.deliver_event(signer, 1, ArrayEvent::Availability(Ok(())));
+    let retry = simulation.write(signer, simulation.find_sectors(1)[0]);
+    simulation.run_all_arrays(signer);
+    assert!(simulation.get_written_version(writes[0]) < simulation.get_written_version(retry));
 }
 
 #[test]
 fn a_sixteenth_of_the_calls_wait_for_an_unavailable_home_and_keep_their_order() {
     let config = VolumeConfig { max_open_operations: 32, ..VolumeConfig::default() };
-    let mut world = World::new(64, 2, 16, config);
-    let (signer, sector) = (world.attach_signer(), world.find_sectors(1)[0]);
-    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
-    let writes = [(); 3].map(|()| world.write(signer, sector));
-    assert_eq!(world.get_result(writes[2]), Some(&Err(create_unavailable_error(ArrayName::Home(1)))));
-    world.deliver_event(signer, 1, ArrayEvent::Availability(Ok(())));
-    world.run_all_arrays(signer);
-    assert!(world.get_written_version(writes[0]) < world.get_written_version(writes[1]));
+    let mut simulation = Simulation::new(64, 2, 16, config);
+    let (signer, sector) = (simulation.attach_signer(), simulation.find_sectors(1)[0]);
+    simulation.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    let writes = [(); 3].map(|()| simulation.write(signer, sector));
+    assert_eq!(simulation.get_result(writes[2]), Some(&Err(create_unavailable_error(ArrayName::Home(1)))));
+    simulation.deliver_event(signer, 1, ArrayEvent::Availability(Ok(())));
+    simulation.run_all_arrays(signer);
+    assert!(simulation.get_written_version(writes[0]) < simulation.get_written_version(writes[1]));
 }
 
 #[test]
 fn one_call_waits_for_an_unavailable_home_under_a_limit_below_16() {
-    let mut world = World::new(64, 2, 16, VolumeConfig { max_open_operations: 2, ..VolumeConfig::default() });
-    let (signer, sector) = (world.attach_signer(), world.find_sectors(1)[0]);
-    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
-    let write = world.write(signer, sector);
-    assert_eq!(world.get_result(write), None);
+    let mut simulation =
+        Simulation::new(64, 2, 16, VolumeConfig { max_open_operations: 2, ..VolumeConfig::default() });
+    let (signer, sector) = (simulation.attach_signer(), simulation.find_sectors(1)[0]);
+    simulation.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    let write = simulation.write(signer, sector);
+    assert_eq!(simulation.get_result(write), None);
 }
 
 #[test]
 fn an_array_that_never_attaches_is_reported_with_the_cause() {
-    let mut world = create_world(WriteRouting::Automatic);
-    let (signer, sector) = (world.start_signer(), world.find_sectors(1)[0]);
-    world.run_arrays(signer, &[0, CACHE]);
-    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
-    let waiting = world.write(signer, sector);
-    assert_eq!(world.get_result(waiting), None);
-    world.advance_time(signer, 9 * SECOND);
-    let read = world.read(signer, sector);
-    world.advance_time(signer, SECOND / 10);
+    let mut simulation = create_simulation(WriteRouting::Automatic);
+    let (signer, sector) = (simulation.start_signer(), simulation.find_sectors(1)[0]);
+    simulation.run_arrays(signer, &[0, CACHE]);
+    simulation.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    let waiting = simulation.write(signer, sector);
+    assert_eq!(simulation.get_result(waiting), None);
+    simulation.advance_time(signer, 9 * SECOND);
+    let read = simulation.read(signer, sector);
+    simulation.advance_time(signer, SECOND / 10);
     for record in [waiting, read] {
-        assert_eq!(world.get_result(record), Some(&Err(create_unavailable_error(ArrayName::Home(1)))));
+        assert_eq!(simulation.get_result(record), Some(&Err(create_unavailable_error(ArrayName::Home(1)))));
     }
 
-    let successor = world.start_signer();
-    world.deliver_event(successor, CACHE, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
-    world.advance_time(successor, 9 * SECOND);
+    let successor = simulation.start_signer();
+    simulation.deliver_event(successor, CACHE, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    simulation.advance_time(successor, 9 * SECOND);
     let expected = VolumeStatus::Failed(create_unavailable_error(ArrayName::Cache));
-    assert_eq!(world.signers[successor].state.get_status(), &expected);
+    assert_eq!(simulation.signers[successor].state.get_status(), &expected);
 }
 
 #[test]
 fn a_scan_does_not_evict_the_hot_set() {
-    let mut world =
-        World::new(5_000, 2, 16, VolumeConfig { read_cache_sectors: 100, ..VolumeConfig::default() });
-    let signer = world.attach_signer();
+    let mut simulation =
+        Simulation::new(5_000, 2, 16, VolumeConfig { read_cache_sectors: 100, ..VolumeConfig::default() });
+    let signer = simulation.attach_signer();
     for sector in (0..60).chain(0..5_000).chain(0..60) {
-        world.read(signer, sector);
-        world.run_all_arrays(signer);
+        simulation.read(signer, sector);
+        simulation.run_all_arrays(signer);
     }
-    let state = &world.signers[signer].state;
+    let state = &simulation.signers[signer].state;
     assert_eq!((state.get_counters().home_read_count, state.get_resident_count()), (5_000, 100));
 }
 
@@ -168,44 +170,46 @@ fn the_events_of_one_iteration_retry_each_waiting_batch_once() {
     thread_local!(static RETRY_COUNT: Cell<u64> = const { Cell::new(0) });
     Cap::set_observer(|cap| RETRY_COUNT.set(RETRY_COUNT.get() + u64::from(cap == Cap::CacheLines)));
 
-    let mut world = World::new(2 * BATCH_COUNT, HOME_COUNT, 256, VolumeConfig::default());
-    let signer = world.attach_signer();
-    let batches =
-        Vec::from_iter((0..BATCH_COUNT).map(|index| world.write_batch(signer, &[2 * index, 2 * index + 1])));
+    let mut simulation = Simulation::new(2 * BATCH_COUNT, HOME_COUNT, 256, VolumeConfig::default());
+    let signer = simulation.attach_signer();
+    let batches = Vec::from_iter(
+        (0..BATCH_COUNT).map(|index| simulation.write_batch(signer, &[2 * index, 2 * index + 1])),
+    );
     RETRY_COUNT.set(0);
     for array in [HOME_COUNT].into_iter().chain(0..HOME_COUNT) {
-        while let Some(command) = world.signers[signer].connections[array].ordered_commands.pop_front() {
-            world.execute_command(signer, array, command);
+        while let Some(command) = simulation.signers[signer].connections[array].ordered_commands.pop_front() {
+            simulation.execute_command(signer, array, command);
         }
-        for event in std::mem::take(&mut world.signers[signer].connections[array].events) {
-            world.signers[signer].state.handle_event(world.now, array, event);
+        for event in std::mem::take(&mut simulation.signers[signer].connections[array].events) {
+            simulation.signers[signer].state.handle_event(simulation.now, array, event);
         }
-        world.drain_outputs(signer);
+        simulation.drain_outputs(signer);
         let retry_count = RETRY_COUNT.take();
         assert!(retry_count <= BATCH_COUNT, "array {array} caused {retry_count} retries");
     }
-    world.run_all_arrays(signer);
-    batches.into_iter().for_each(|batch| _ = world.get_written_version(batch));
+    simulation.run_all_arrays(signer);
+    batches.into_iter().for_each(|batch| _ = simulation.get_written_version(batch));
 }
 
 #[test]
 fn only_the_loads_of_ended_operations_count_toward_max_open_operations() {
-    let mut world = World::new(64, 2, 16, VolumeConfig { max_open_operations: 4, ..VolumeConfig::default() });
-    let signer = world.attach_signer();
+    let mut simulation =
+        Simulation::new(64, 2, 16, VolumeConfig { max_open_operations: 4, ..VolumeConfig::default() });
+    let signer = simulation.attach_signer();
     let updates =
-        [0, 8, 16, 24].map(|first| world.begin_update_many(signer, &Vec::from_iter(first..first + 8)));
-    assert_eq!(updates.map(|update| world.get_result(update)), [None; 4]);
-    updates.into_iter().for_each(|update| world.cancel_update(update));
-    let read = world.read(signer, 63);
-    assert!(matches!(world.get_result(read), Some(Err(VolumeError::Overloaded(_)))));
+        [0, 8, 16, 24].map(|first| simulation.begin_update_many(signer, &Vec::from_iter(first..first + 8)));
+    assert_eq!(updates.map(|update| simulation.get_result(update)), [None; 4]);
+    updates.into_iter().for_each(|update| simulation.cancel_update(update));
+    let read = simulation.read(signer, 63);
+    assert!(matches!(simulation.get_result(read), Some(Err(VolumeError::Overloaded(_)))));
 }
 
 #[test]
 fn writes_that_wait_for_a_line_delay_no_write_back() {
-    let mut world = create_world(WriteRouting::Automatic);
-    let signer = world.attach_signer();
-    world.write_batch(signer, &Vec::from_iter(0..16));
-    assert_eq!(world.signers[signer].state.get_backlog_count(), 1);
-    world.write_batch(signer, &[16, 17]);
-    assert_eq!(world.signers[signer].state.get_backlog_count(), 0);
+    let mut simulation = create_simulation(WriteRouting::Automatic);
+    let signer = simulation.attach_signer();
+    simulation.write_batch(signer, &Vec::from_iter(0..16));
+    assert_eq!(simulation.signers[signer].state.get_backlog_count(), 1);
+    simulation.write_batch(signer, &[16, 17]);
+    assert_eq!(simulation.signers[signer].state.get_backlog_count(), 0);
 }

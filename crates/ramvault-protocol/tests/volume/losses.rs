@@ -4,9 +4,9 @@ use ramvault_protocol::volume::{Corruption, LostSector, Operation, Outcome, Sect
 use ramvault_protocol::{ArrayCommand, ArrayEvent, MemberStates, StoredValue};
 
 use crate::checker::parse_plaintext;
-use crate::world::World;
+use crate::simulation::Simulation;
 
-impl World {
+impl Simulation {
     /// Rolls `open_count` of the ordered commands of `signer` forward, and then loses the bodies of `lost_indexes`.
     /// Only the array's owner hears of it, and before those commits.
     pub fn seal_array(

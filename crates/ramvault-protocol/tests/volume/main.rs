@@ -14,7 +14,7 @@ mod preload;
 mod random_schedules;
 mod routing;
 mod scenarios;
+mod simulation;
 mod snapshots;
 mod takeover;
 mod update_many;
-mod world;

@@ -18,12 +18,12 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::checker::{OperationResult, parse_plaintext};
 use crate::model::{ModelArray, UNAVAILABILITY};
-use crate::world::World;
+use crate::simulation::Simulation;
 
 const STEP_COUNT: usize = 1_200;
 
 struct Schedule {
-    world: World,
+    simulation: Simulation,
     random: ChaCha8Rng,
     has_faults: bool,
     /// Whether arrays also lose bodies in majority seals, and have cells without a header.
@@ -61,11 +61,12 @@ impl Schedule {
             config.max_open_writes = *[3, 1_000].choose(&mut random).unwrap();
         }
         let line_count = random.random_range(1..8);
-        let mut world = World::new(random.random_range(2..8), random.random_range(1..4), line_count, config);
-        world.arrays.iter_mut().for_each(|array| array.can_scan_labels = seed.is_multiple_of(2));
-        let live_signers = vec![world.start_signer()];
+        let mut simulation =
+            Simulation::new(random.random_range(2..8), random.random_range(1..4), line_count, config);
+        simulation.arrays.iter_mut().for_each(|array| array.can_scan_labels = seed.is_multiple_of(2));
+        let live_signers = vec![simulation.start_signer()];
         Self {
-            world,
+            simulation,
             random,
             has_faults,
             has_losses: false,
@@ -81,27 +82,27 @@ impl Schedule {
             0..90 => self.submit_operation(signer),
             90..140 => self.decide_update(),
             140..160 => {
-                self.world.advance_time(signer, Duration::from_millis(self.random.random_range(0..30)))
+                self.simulation.advance_time(signer, Duration::from_millis(self.random.random_range(0..30)))
             }
             160..165 => {
-                let array = self.random.random_range(0..self.world.arrays.len());
+                let array = self.random.random_range(0..self.simulation.arrays.len());
                 self.stalled_array = self.random.random_bool(0.4).then_some(array);
             }
             165..180 if self.has_faults => self.inject_fault(signer),
             180..186 if self.has_losses => self.inject_loss(signer),
-            186 if self.has_faults => self.world.signers[signer].state.stop_keeping_volume(),
+            186 if self.has_faults => self.simulation.signers[signer].state.stop_keeping_volume(),
             _ => self.step_connection(signer),
         }
     }
 
     fn step_connection(&mut self, live_signer: usize) {
-        let any_signer = self.random.random_range(0..self.world.signers.len());
+        let any_signer = self.random.random_range(0..self.simulation.signers.len());
         let signer = if self.random.random_bool(0.9) { live_signer } else { any_signer };
-        let array = self.random.random_range(0..self.world.arrays.len());
+        let array = self.random.random_range(0..self.simulation.arrays.len());
         if self.stalled_array == Some(array) {
             return;
         }
-        let connection = &mut self.world.signers[signer].connections[array];
+        let connection = &mut self.simulation.signers[signer].connections[array];
         let command = match self.random.random_range(0..4) {
             0 => connection.ordered_commands.pop_front(),
             1 => remove_random(&mut connection.unordered_commands, &mut self.random),
@@ -109,86 +110,86 @@ impl Schedule {
                 if self.live_signers.contains(&signer)
                     && let Some(event) = remove_random(&mut connection.events, &mut self.random)
                 {
-                    self.world.deliver_event(signer, array, event);
+                    self.simulation.deliver_event(signer, array, event);
                 }
                 None
             }
         };
         if let Some(command) = command {
-            self.world.execute_command(signer, array, command);
+            self.simulation.execute_command(signer, array, command);
         }
     }
 
     fn inject_fault(&mut self, signer: usize) {
-        let array = self.random.random_range(0..self.world.arrays.len());
+        let array = self.random.random_range(0..self.simulation.arrays.len());
         match self.random.random_range(0..20) {
             0..4 => {
                 let is_crash = self.random.random_bool(0.5);
-                self.world.signers[signer].has_crashed = is_crash;
-                let signers = &self.world.signers;
+                self.simulation.signers[signer].has_crashed = is_crash;
+                let signers = &self.simulation.signers;
                 self.live_signers.retain(|&other| {
                     let has_failed = matches!(signers[other].state.get_status(), VolumeStatus::Failed(_));
                     !(has_failed || (is_crash && other == signer))
                 });
-                self.world.updates.retain(|update| self.live_signers.contains(&update.signer));
-                self.live_signers.push(self.world.start_signer());
+                self.simulation.updates.retain(|update| self.live_signers.contains(&update.signer));
+                self.live_signers.push(self.simulation.start_signer());
             }
-            4 => self.world.deliver_event(signer, array, ArrayEvent::Availability(Err(*UNAVAILABILITY))),
+            4 => self.simulation.deliver_event(signer, array, ArrayEvent::Availability(Err(*UNAVAILABILITY))),
             5..7 => {
-                let index = self.random.random_range(0..self.world.arrays[array].cells.len() as u32);
+                let index = self.random.random_range(0..self.simulation.arrays[array].cells.len() as u32);
                 let errors = [ReadError::Corrupt, ReadError::Unavailable(*UNAVAILABILITY)];
-                let ModelArray { read_fault, body_fault, .. } = &mut self.world.arrays[array];
+                let ModelArray { read_fault, body_fault, .. } = &mut self.simulation.arrays[array];
                 let fault = if self.random.random_bool(0.5) { read_fault } else { body_fault };
                 *fault = Some((index, *errors.choose(&mut self.random).unwrap()));
                 self.damaged_cells
                     .extend((*fault == Some((index, ReadError::Corrupt))).then_some((array, index)));
             }
             _ => {
-                self.world.arrays[array].clear_faults();
-                self.world.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
+                self.simulation.arrays[array].clear_faults();
+                self.simulation.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
             }
         }
     }
 
     fn inject_loss(&mut self, signer: usize) {
-        let array = self.random.random_range(0..self.world.arrays.len());
-        let cell_count = self.world.arrays[array].cells.len() as u32;
+        let array = self.random.random_range(0..self.simulation.arrays.len());
+        let cell_count = self.simulation.arrays[array].cells.len() as u32;
         let indexes = Vec::from_iter((0..cell_count).filter(|_| self.random.random_bool(0.6)));
         match self.random.random_range(0..5) {
             0 => {
-                self.world.arrays[array].headerless_cells.extend(indexes);
-                self.world.report_headerless_sectors(signer, array);
+                self.simulation.arrays[array].headerless_cells.extend(indexes);
+                self.simulation.report_headerless_sectors(signer, array);
             }
-            1 => self.world.deliver_event(signer, array, ArrayEvent::Availability(Err(*UNAVAILABILITY))),
+            1 => self.simulation.deliver_event(signer, array, ArrayEvent::Availability(Err(*UNAVAILABILITY))),
             _ => {
                 self.damaged_cells.extend(indexes.iter().map(|&index| (array, index)));
-                self.world.seal_array(signer, array, self.random.random_range(0..4), indexes);
-                self.world.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
-                self.world.submit(signer, Operation::FindDamagedSectors { first_sector: 0 });
+                self.simulation.seal_array(signer, array, self.random.random_range(0..4), indexes);
+                self.simulation.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
+                self.simulation.submit(signer, Operation::FindDamagedSectors { first_sector: 0 });
             }
         }
     }
 
     /// Usually the current version; otherwise a neighbor, which is stale or still uncommitted.
     fn choose_version(&mut self, sector: u64) -> VolumeVersion {
-        let version = self.world.checker.get_current_value(sector).version;
+        let version = self.simulation.checker.get_current_value(sector).version;
         let offset = *[0, 0, 0, -1, 1, 2].choose(&mut self.random).unwrap();
         VolumeVersion { counter: version.counter.saturating_add_signed(offset), ..version }
     }
 
     fn create_write(&mut self, sector: u64) -> SectorWrite {
         let expected_version = self.random.random_bool(0.4).then(|| self.choose_version(sector));
-        let body = self.random.random_bool(0.85).then(|| self.world.create_body());
+        let body = self.random.random_bool(0.85).then(|| self.simulation.create_body());
         SectorWrite { sector, body, expected_version }
     }
 
     fn submit_operation(&mut self, signer: usize) {
-        let mut sectors: Vec<u64> = (0..self.world.layout.capacity()).collect();
+        let mut sectors: Vec<u64> = (0..self.simulation.layout.capacity()).collect();
         sectors.shuffle(&mut self.random);
         let sector = sectors[0];
         let has_deadline = self.has_faults && self.random.random_bool(0.1);
-        self.world.next_deadline =
-            has_deadline.then(|| self.world.now + Duration::from_millis(self.random.random_range(1..200)));
+        self.simulation.next_deadline = has_deadline
+            .then(|| self.simulation.now + Duration::from_millis(self.random.random_range(1..200)));
         let operation = match self.random.random_range(0..14) {
             0..3 => Operation::Read { sector },
             3..6 => Operation::Write(self.create_write(sector)),
@@ -199,79 +200,79 @@ impl Schedule {
             8 => Operation::WaitErased { sector, version: self.choose_version(sector) },
             12.. => {
                 sectors.truncate(self.random.random_range(1..4));
-                self.world.begin_update_many(signer, &sectors);
+                self.simulation.begin_update_many(signer, &sectors);
                 return;
             }
             _ => {
-                self.world.begin_update(signer, sector);
+                self.simulation.begin_update(signer, sector);
                 return;
             }
         };
-        self.world.submit(signer, operation);
+        self.simulation.submit(signer, operation);
     }
 
     fn decide_update(&mut self) {
-        let Some(update) = self.world.updates.choose(&mut self.random) else { return };
+        let Some(update) = self.simulation.updates.choose(&mut self.random) else { return };
         let record = update.record;
         let decision = match self.random.random_range(0..12) {
-            0 if self.has_faults => return self.world.cancel_update(record),
+            0 if self.has_faults => return self.simulation.cancel_update(record),
             _ if update.input.is_none() => return,
             _ if !update.many_sectors.is_empty() => {
                 let decisions =
                     (0..update.many_sectors.len()).map(|_| match self.random.random_range(0..8) {
                         0 => UpdateDecision::Discard,
                         1..4 => UpdateDecision::Keep,
-                        _ => UpdateDecision::Write(self.world.create_body()),
+                        _ => UpdateDecision::Write(self.simulation.create_body()),
                     });
                 let decisions = decisions.collect();
-                return self.world.finish_update_many(record, decisions);
+                return self.simulation.finish_update_many(record, decisions);
             }
             1 => UpdateDecision::Discard,
             2..5 => UpdateDecision::Keep,
-            _ => UpdateDecision::Write(self.world.create_body()),
+            _ => UpdateDecision::Write(self.simulation.create_body()),
         };
-        self.world.finish_update(record, decision);
+        self.simulation.finish_update(record, decision);
     }
 
     fn finish_operations(&mut self, signer: usize) {
-        self.world.run_all_arrays(signer);
-        while self.world.updates.iter().any(|update| update.signer == signer && update.input.is_some()) {
+        self.simulation.run_all_arrays(signer);
+        while self.simulation.updates.iter().any(|update| update.signer == signer && update.input.is_some()) {
             self.decide_update();
-            self.world.run_all_arrays(signer);
+            self.simulation.run_all_arrays(signer);
         }
     }
 
     /// Stops the faults. Without a timeout, every operation must finish. Then every sector must
     /// be loaded, and unpinned unless it has a line.
     fn drain_signer(&mut self, signer: usize) {
-        for array in 0..self.world.arrays.len() {
-            self.world.arrays[array].clear_faults();
-            self.world.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
+        for array in 0..self.simulation.arrays.len() {
+            self.simulation.arrays[array].clear_faults();
+            self.simulation.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
         }
         self.finish_operations(signer);
         // A lost line is never evicted, so a write that needs it can only time out.
-        let cache = &self.world.arrays[self.world.layout.cache_array()];
+        let cache = &self.simulation.arrays[self.simulation.layout.cache_array()];
         if cache.lost_bodies.iter().any(|&line| !cache.has_body(line))
-            && self.world.signers[signer].state.get_line_waiter_count() > 0
+            && self.simulation.signers[signer].state.get_line_waiter_count() > 0
         {
-            self.world.advance_time(signer, Duration::from_secs(10));
+            self.simulation.advance_time(signer, Duration::from_secs(10));
             self.finish_operations(signer);
         }
-        assert_eq!(self.world.signers[signer].state.get_open_operation_count(), 0);
-        self.world.advance_time(signer, Duration::from_secs(10));
-        let state = &self.world.signers[signer].state;
+        assert_eq!(self.simulation.signers[signer].state.get_open_operation_count(), 0);
+        self.simulation.advance_time(signer, Duration::from_secs(10));
+        let state = &self.simulation.signers[signer].state;
         assert!(state.is_idle());
         assert_eq!(state.poll_timeout(), None);
         if let &VolumeStatus::Serving { epoch } = state.get_status()
-            && self.world.arrays.iter().all(|array| array.owner_epoch == epoch)
+            && self.simulation.arrays.iter().all(|array| array.owner_epoch == epoch)
         {
-            let line_count = self.world.get_used_line_count();
+            let line_count = self.simulation.get_used_line_count();
             assert!((self.count_lines_newer_than_homes()..=line_count).contains(&state.get_dirty_count()));
             assert_eq!(state.get_unloaded_count(), 0);
             match state.get_config().keep_volume_in_memory {
                 true => {
                     // The background load skips a sector that is corrupt.
-                    let layout = &self.world.layout;
+                    let layout = &self.simulation.layout;
                     let locations = (0..layout.capacity()).filter_map(|sector| layout.locate_sector(sector));
                     let intact_count = locations
                         .filter(|location| !self.damaged_cells.contains(&(location.home, location.index.0)))
@@ -281,18 +282,20 @@ impl Schedule {
                     );
                 }
                 false => {
-                    assert!(state.get_resident_count() <= self.world.config.read_cache_sectors + line_count)
+                    assert!(
+                        state.get_resident_count() <= self.simulation.config.read_cache_sectors + line_count
+                    )
                 }
             }
             if self.has_losses {
-                self.world.assert_memory_is_restored(signer, epoch);
+                self.simulation.assert_memory_is_restored(signer, epoch);
             }
         }
     }
 
     /// Also asserts that no tombstone is left in a line: a discard reaches its home without an eviction.
     fn count_lines_newer_than_homes(&self) -> usize {
-        let World { layout, arrays, checker, .. } = &self.world;
+        let Simulation { layout, arrays, checker, .. } = &self.simulation;
         let lines = arrays[layout.cache_array()].iter_plaintexts();
         let is_newer = |(sector, line): &(u64, SectorValue)| {
             assert_ne!(line.content, SectorContent::Discarded, "sector {sector}");
@@ -301,25 +304,25 @@ impl Schedule {
         lines.map(parse_plaintext).filter(is_newer).count()
     }
 
-    fn run(mut self) -> World {
+    fn run(mut self) -> Simulation {
         for _ in 0..STEP_COUNT {
             self.run_step();
         }
-        self.world.next_deadline = None;
+        self.simulation.next_deadline = None;
         if self.random.random_bool(0.5) || !self.has_faults {
             for signer in self.live_signers.clone() {
                 self.drain_signer(signer);
             }
         }
-        for array in &mut self.world.arrays {
+        for array in &mut self.simulation.arrays {
             array.clear_faults();
         }
-        let (successor, _) = self.world.verify_successor();
+        let (successor, _) = self.simulation.verify_successor();
         self.drain_signer(successor);
-        for record in &self.world.records {
-            self.world.checker.check_failed_write(record);
+        for record in &self.simulation.records {
+            self.simulation.checker.check_failed_write(record);
         }
-        self.world
+        self.simulation
     }
 }
 
@@ -374,11 +377,11 @@ fn run_sweep(has_faults: bool, has_losses: bool) -> Vec<&'static str> {
     let seed_count = std::env::var("RAMVAULT_VOLUME_SEEDS").map_or(10_000, |text| text.parse().unwrap());
     let mut result_counts = BTreeMap::new();
     for seed in 0..seed_count {
-        let world = catch_unwind(AssertUnwindSafe(|| {
+        let simulation = catch_unwind(AssertUnwindSafe(|| {
             Schedule { has_losses, ..Schedule::new(seed, has_faults) }.run()
         }))
         .unwrap_or_else(|_| panic!("seed {seed} failed"));
-        for record in &world.records {
+        for record in &simulation.records {
             *result_counts.entry(classify_result(record.result.as_ref())).or_insert(0_u64) += 1;
         }
     }

@@ -204,7 +204,7 @@ impl Links {
             *corrupt_count += 1;
             link.sender.queue_cleartext(&encode_refusal(&Refusal::MalformedFrame));
         }
-        self.counters.junk_count += 1;
+        self.counters.unauthenticated_frame_count += 1;
     }
 
     /// Tells the peer the cause, and closes the link.
@@ -302,7 +302,9 @@ impl Links {
         let Some(peer) = &mut link.peer else { return };
         let payload = match peer.opener.open_frame(frame) {
             Ok(payload) => payload,
-            Err(_) if !link.liveness.is_authenticated() => return self.counters.junk_count += 1,
+            Err(_) if !link.liveness.is_authenticated() => {
+                return self.counters.unauthenticated_frame_count += 1;
+            }
             Err(OpenError::Tampered) => return self.counters.tampered_count += 1,
             Err(OpenError::Replayed) => return self.counters.replayed_count += 1,
         };

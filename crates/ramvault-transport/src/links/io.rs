@@ -373,7 +373,11 @@ impl Links {
             Ok(ReadOutcome::Short | ReadOutcome::Empty) => {}
             Err(ReadError::Oversized { .. }) => {
                 let counters = &mut self.counters;
-                *if is_authenticated { &mut counters.malformed_count } else { &mut counters.junk_count } += 1;
+                *if is_authenticated {
+                    &mut counters.malformed_count
+                } else {
+                    &mut counters.unauthenticated_frame_count
+                } += 1;
                 self.refuse_link(now, index, Refusal::MalformedFrame);
             }
             Err(ReadError::Closed) => self.close_link(now, index, CloseCause::Closed),

@@ -152,7 +152,7 @@ impl Links {
         *if was_authenticated {
             &mut self.counters.malformed_count
         } else {
-            &mut self.counters.junk_count
+            &mut self.counters.unauthenticated_frame_count
         } += malformed_count;
         self.finish_authentication(now, index, was_authenticated);
     }

@@ -35,7 +35,7 @@ fn drops_deferred_messages_beyond_the_limit() {
 fn closes_connections_beyond_the_limit_and_accepts_one_when_another_ends() {
     const MAX_LINKS: usize = 256;
     let mut network = Network::start();
-    // The other founders would each take as many descriptors.
+    // The other initial members would each take as many descriptors.
     (1..SLOT_COUNT).for_each(|index| network.kill_node(index));
     let count_links =
         |network: &mut Network| network.get_node(0).get_endpoint().get_status().connection_count;

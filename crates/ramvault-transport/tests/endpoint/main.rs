@@ -244,11 +244,11 @@ fn a_second_enclave_of_a_slot_gets_only_messages_for_its_key() {
     let client = network.connect_client();
     let clone = network.add_member(Slot(2), 1, bind_loopback());
     network.advance_time(Duration::from_secs(1));
-    let (clone_key, founder_key) = (network.get_node(clone).key, network.get_node(2).key);
+    let (clone_key, initial_member_key) = (network.get_node(clone).key, network.get_node(2).key);
     for from in [0, 1, 3, 4, client] {
         network.deliver_message(from, Destination::Address(Slot(2)), 2, 1);
         network.deliver_message(from, Destination::Member(Slot(2), clone_key), clone, 2);
-        network.deliver_message(from, Destination::Member(Slot(2), founder_key), 2, 3);
+        network.deliver_message(from, Destination::Member(Slot(2), initial_member_key), 2, 3);
     }
     assert!(network.get_node(clone).received.iter().all(|(_, id)| *id == 2));
     assert!(network.get_node(2).received.iter().all(|(_, id)| *id != 2));
@@ -371,7 +371,9 @@ fn junk_without_a_session_is_not_counted_as_tampering() {
         stream
     };
     let _streams: Vec<_> = frames.chain([b"GET / HTTP/1.1\r\n\r\n".to_vec()]).map(send_junk).collect();
-    network.wait_until(|network| network.get_node(0).get_endpoint().get_counters().junk_count == 6);
+    network.wait_until(|network| {
+        network.get_node(0).get_endpoint().get_counters().unauthenticated_frame_count == 6
+    });
     let counters = network.get_node(0).get_endpoint().get_counters();
     assert_eq!((counters.tampered_count, counters.malformed_count), (0, 0));
 }

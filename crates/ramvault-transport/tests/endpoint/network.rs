@@ -43,7 +43,7 @@ impl Node {
     }
 }
 
-/// A further array, whose members share the founders' enclaves.
+/// A further array, whose members share the initial members' enclaves.
 pub struct Array {
     pub genesis: Genesis,
     /// By slot.
@@ -54,7 +54,7 @@ pub struct Array {
 pub struct Network {
     pub keys: TestKeys,
     pub genesis: Genesis,
-    /// The advertised addresses of the founders, which are nodes `0..SLOT_COUNT`.
+    /// The advertised addresses of the initial members, which are nodes `0..SLOT_COUNT`.
     pub addresses: Vec<Option<Address>>,
     nodes: Vec<Option<Node>>,
     origin: Instant,
@@ -85,13 +85,13 @@ impl Network {
         Self::start_with(|_| bind_loopback(), |address| proxy.add_target(address))
     }
 
-    /// Returns once all founders are connected. `advertise` maps a listen address to the advertised one.
+    /// Returns once all initial members are connected. `advertise` maps a listen address to the advertised one.
     pub fn start_with(
         bind: impl Fn(usize) -> Listener,
         mut advertise: impl FnMut(&Address) -> Address,
     ) -> Self {
         let keys = TestKeys::generate();
-        let (genesis, founders) = keys.create_array();
+        let (genesis, initial_members) = keys.create_array();
         let listeners: Vec<_> = (0..SLOT_COUNT).map(bind).collect();
         let addresses: Vec<_> =
             listeners.iter().map(|listener| Some(advertise(listener.get_address()))).collect();
@@ -104,8 +104,10 @@ impl Network {
             skipped_time: Duration::ZERO,
             frozen_time: None,
         };
-        for ((founder, listener), address) in founders.into_iter().zip(listeners).zip(&addresses) {
-            network.add_node(founder, Some((listener, address.clone().unwrap())), addresses.clone());
+        for ((initial_member, listener), address) in
+            initial_members.into_iter().zip(listeners).zip(&addresses)
+        {
+            network.add_node(initial_member, Some((listener, address.clone().unwrap())), addresses.clone());
         }
         network.wait_until(|network| {
             (0..SLOT_COUNT).all(|index| network.count_connected(index) == SLOT_COUNT - 1)

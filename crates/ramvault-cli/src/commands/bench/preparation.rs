@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use ramvault::{Credential, Volume, block_on};
-use ramvault_harness::load::{OperationKind, Survey, VolumeTarget, Workload};
+use ramvault_harness::load::{OperationKind, SectorSurvey, VolumeTarget, Workload};
 
 use super::Arguments;
 use crate::progress::create_progress_bar;
@@ -29,7 +29,7 @@ pub fn prepare_volume(
 
     if marker != format_marker(credential, epoch - 1, false) {
         let survey = if epoch == FIRST_EPOCH {
-            Survey::assume_empty(capacity)
+            SectorSurvey::assume_empty(capacity)
         } else {
             let overwrite_discarded =
                 arguments.overwrite_discarded || marker == format_marker(credential, epoch - 1, true);

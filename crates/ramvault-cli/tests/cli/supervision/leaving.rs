@@ -18,10 +18,10 @@ fn get_pending_leave(cluster: &TestCluster) -> Option<PendingLeave> {
 }
 
 #[track_caller]
-fn wait_for_obstacle(cluster: &TestCluster, expected: &str) {
+fn wait_for_refusal_reason(cluster: &TestCluster, expected: &str) {
     wait_until(expected, || {
         get_pending_leave(cluster)
-            .and_then(|leave| leave.obstacle)
+            .and_then(|leave| leave.refusal_reason)
             .is_some_and(|text| text.contains(expected))
     });
 }
@@ -31,7 +31,7 @@ fn start_leave(cluster: &TestCluster, build: &str) -> u32 {
     let pid = cluster.get_pid(0, 0);
     send_signal(pid, Signal::STOP);
     assert_refusal(cluster.run(&["upgrade", build, "--timeout-seconds", "1"]), "array 0 slot 0");
-    wait_for_obstacle(cluster, "does not answer");
+    wait_for_refusal_reason(cluster, "does not answer");
     assert_eq!(get_pending_leave(cluster).unwrap().cause, LeaveCause::Replaced);
     pid
 }
@@ -64,7 +64,7 @@ fn a_member_is_not_asked_to_leave_without_the_build_of_its_successor() {
     let (other_pid, pid) = (cluster.get_pid(0, 1), start_leave(&cluster, &build));
     send_signal(other_pid, Signal::STOP);
     send_signal(pid, Signal::CONT);
-    wait_for_obstacle(&cluster, "the array would keep 11 voters, and needs 12");
+    wait_for_refusal_reason(&cluster, "the array would keep 11 voters, and needs 12");
 
     let measurement = cluster.cluster().get_layout().arrays[0].members[0].certificate.measurement;
     let build_directory = cluster.directory().join("builds").join(measurement.to_string());
@@ -72,7 +72,7 @@ fn a_member_is_not_asked_to_leave_without_the_build_of_its_successor() {
     cluster.stop_daemon(Signal::KILL);
     fs::remove_dir_all(&build_directory).unwrap();
     let _daemon = cluster.start_daemon();
-    wait_for_obstacle(&cluster, "its successor cannot start");
+    wait_for_refusal_reason(&cluster, "its successor cannot start");
     std::thread::sleep(LEAVE_EXPIRY);
     assert_member_stays(&cluster, other_pid, pid);
 

@@ -174,8 +174,8 @@ fn list_waiting_members(cluster: &Cluster) -> Vec<SlotStatus> {
     let has_returned = |member: &SlotStatus| member.is_voter() && FIREWALLED_HOSTS.contains(&&*member.host);
     assert!(!members.iter().any(has_returned), "a slot has returned beyond the signer's reach");
     members.retain(|member| {
-        let obstacle = member.pending_leave.as_ref().and_then(|leave| leave.obstacle.as_ref());
-        obstacle.is_some_and(|obstacle| obstacle.contains("signer cannot reach"))
+        let refusal_reason = member.pending_leave.as_ref().and_then(|leave| leave.refusal_reason.as_ref());
+        refusal_reason.is_some_and(|refusal_reason| refusal_reason.contains("signer cannot reach"))
     });
     members
 }

@@ -39,7 +39,7 @@ fn end_member(cluster: &TestCluster, slot: usize) {
     });
 }
 
-/// Returns once array 1 has a voter in `slot` that is no founder.
+/// Returns once array 1 has a voter in `slot` that is no initial member.
 fn wait_for_replacement(cluster: &TestCluster, slot: usize) -> ClusterStatus {
     cluster.wait_for_status(|status| {
         let member = &status.arrays[1].members[slot];

@@ -3,7 +3,7 @@
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
+use ramvault_channel::testing::{INITIAL_RELEASE, TestKeys};
 use ramvault_codec::Geometry;
 use ramvault_enclave::control::{Assignment, ControlClient};
 use ramvault_protocol::{Genesis, NodeKey, Slot};
@@ -58,8 +58,8 @@ impl<'a> Array<'a> {
     ) -> Self {
         let start_enclave = |_| Enclave::start(executable, "127.0.0.1:0".parse().unwrap());
         let enclaves: Vec<_> = (0..geometry.slot_count()).map(start_enclave).collect();
-        let founder_keys: Vec<_> = enclaves.iter().map(|enclave| enclave.key).collect();
-        let genesis = keys.create_genesis(geometry, sector_count, &founder_keys);
+        let initial_member_keys: Vec<_> = enclaves.iter().map(|enclave| enclave.key).collect();
+        let genesis = keys.create_genesis(geometry, sector_count, &initial_member_keys);
         Self { executable, keys, genesis, enclaves, polling_time: Duration::ZERO }
     }
 
@@ -68,7 +68,7 @@ impl<'a> Array<'a> {
     }
 
     pub fn create_assignment(&self, index: usize) -> Assignment {
-        let evidence = self.keys.create_evidence(self.enclaves[index].key, FOUNDER_RELEASE);
+        let evidence = self.keys.create_evidence(self.enclaves[index].key, INITIAL_RELEASE);
         let assignment =
             Assignment::new(self.genesis.clone(), Slot(index as u8), evidence, self.get_addresses());
         Assignment { polling_time: self.polling_time, ..assignment }

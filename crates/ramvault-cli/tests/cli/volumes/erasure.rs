@@ -165,7 +165,7 @@ fn down_removes_what_an_interrupted_addition_has_left() {
     let (load, directory) = (UpdateLoad::start(first.attach()), tempfile::tempdir().unwrap());
     let mut command = create_addition(&first, directory.path());
     let mut child = command.args(SIZE).stderr(Stdio::null()).stdout(Stdio::null()).spawn().unwrap();
-    // The founders run by then, and the layout may or may not have them.
+    // The initial members run by then, and the layout may or may not have them.
     while !directory.path().join("credential").exists() {
         assert!(child.try_wait().unwrap().is_none() || directory.path().join("credential").exists());
         std::thread::yield_now();

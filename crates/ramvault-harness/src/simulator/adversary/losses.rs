@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ramvault_protocol::{PrefillKind, PrefillStage, RecoverOrder, Role, SlotSet, Timestamp};
+use ramvault_protocol::{PrefillKind, PrefillStage, RecoverOrder, Role, Timestamp};
 
 use super::{Adversary, Expiry, list_live_nodes};
 use crate::simulator::cluster::RuleAction;
@@ -151,7 +151,7 @@ impl Adversary {
                 && !cluster.get_member(node).may_have_live_incumbent()
             {
                 // It may wait for the dead member's shards, so the host starts a joiner instead.
-                cluster.request_leave(node, u8::MAX, SlotSet::default());
+                cluster.request_cancellation(node);
             }
         }
         members.retain(|&member| self.losses.is_exit_claimed(cluster, member));

@@ -1,6 +1,6 @@
 //! Candidates: the host starts successors and standbys, ends some early, and asks incumbents to hand over.
 
-use ramvault_protocol::{PrefillKind, PrefillStage, SlotSet};
+use ramvault_protocol::{PrefillKind, PrefillStage};
 
 use super::{Adversary, Expiry, list_live_nodes};
 use crate::simulator::{Cluster, NodeId};
@@ -61,7 +61,7 @@ impl Adversary {
         let Some(candidate) = self.random.try_choose(&self.candidates) else { return };
         let (array, slot) = (cluster.get_array(candidate), get_slot_index(cluster, candidate));
         if self.random.draw_bool(0.5) {
-            cluster.request_leave(candidate, u8::MAX, SlotSet::default());
+            cluster.request_cancellation(candidate);
         } else if self.may_take_down(cluster, array, slot) {
             cluster.kill(candidate);
         }

@@ -180,13 +180,13 @@ mod tests {
         let mut adversary =
             Adversary::new(&Scenario::draw(&mut Random::new(0), Some(Level::Array), None), &mut cluster, 0);
         adversary.stop_faults(&mut cluster);
-        let founders = cluster.get_members(0);
-        for (slot, &founder) in founders.iter().enumerate().take(4) {
-            cluster.kill(founder);
+        let initial_members = cluster.get_members(0);
+        for (slot, &initial_member) in initial_members.iter().enumerate().take(4) {
+            cluster.kill(initial_member);
             cluster.start_clone(0, slot, FIRST_RELEASE);
             cluster.wait_until("the clone votes", |cluster| cluster.get_down_slots(0).is_empty());
         }
-        founders[4..].iter().for_each(|&founder| cluster.kill(founder));
+        initial_members[4..].iter().for_each(|&initial_member| cluster.kill(initial_member));
         adversary.supervise(&mut cluster);
         cluster.wait_until("both joiners vote", |cluster| cluster.get_down_slots(0).is_empty());
     }

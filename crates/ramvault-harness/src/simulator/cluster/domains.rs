@@ -23,7 +23,7 @@ impl Cluster {
     /// Puts a new enclave into the domain of its slot. The initial members fill one domain after the other.
     pub(super) fn set_initial_domain(&mut self, id: NodeId, slot: Slot, release: Release) {
         // A release with protocol version 5 has no domains.
-        let has_version_5 = !self.config.version_5_slots.is_empty() && release <= self.config.founder_release;
+        let has_version_5 = !self.config.version_5_slots.is_empty() && release <= self.config.initial_release;
         if self.config.has_domains && !has_version_5 {
             let initial_domain = create_domain_id(slot.index() / self.config.geometry.loss_tolerance());
             let domain = self.get_record(self.get_array(id)).domains.get_domain(slot);

@@ -54,7 +54,7 @@ impl Cluster {
         let setup = MemberSetup { genesis, identity, slot, memory, seed, config };
         let service =
             Box::new(Service::new(setup, policy, Timestamp::ZERO).expect("the setup must be valid"));
-        if self.config.version_5_slots.contains(slot) && release <= self.config.founder_release {
+        if self.config.version_5_slots.contains(slot) && release <= self.config.initial_release {
             self.arrays[array].oracle.version_5_keys.insert(identity.key);
         }
         let view_index = self.arrays[array].oracle.add_member(identity.key, slot, service.get_member());
@@ -128,9 +128,14 @@ impl Cluster {
     }
 
     /// The request expires unless it is repeated.
-    pub fn request_leave(&mut self, id: NodeId, margin: u8, companions: SlotSet) {
-        self.trace(format_args!("{} leave margin {margin} with {companions:?}", self.nodes[id.0]));
-        self.call_member(id, |member, now| member.request_leave(now, margin, companions));
+    pub fn request_leave(&mut self, id: NodeId, margin: u8, co_leaving_slots: SlotSet) {
+        self.trace(format_args!("{} leave margin {margin} with {co_leaving_slots:?}", self.nodes[id.0]));
+        self.call_member(id, |member, now| member.request_leave(now, margin, co_leaving_slots));
+    }
+
+    pub fn request_cancellation(&mut self, id: NodeId) {
+        self.trace(format_args!("{} cancel", self.nodes[id.0]));
+        self.call_member(id, |member, now| member.request_cancellation(now));
     }
 
     /// The request expires unless it is repeated.

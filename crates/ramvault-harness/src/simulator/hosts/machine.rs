@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ramvault_control::{ActivationState, FillProgress, Plan, SlotActivity, SlotId, Stage, StallReport};
-use ramvault_protocol::{PrefillKind, PrefillStage, Role, Slot, SlotSet, Timestamp};
+use ramvault_protocol::{PrefillKind, PrefillStage, Role, Slot, Timestamp};
 
 use super::daemon::Daemon;
 use super::{MAX_ENCLAVE_COUNT, Simulation};
@@ -14,8 +14,6 @@ use crate::simulator::{FIRST_RELEASE, NodeId};
 
 /// A daemon finds a paused enclave unresponsive after two grace periods and this long.
 const UNRESPONSIVE_MARGIN: Duration = Duration::from_secs(10);
-/// No array has it, so only an enclave that does not vote leaves.
-const UNATTAINABLE_MARGIN: u8 = u8::MAX;
 
 pub(super) fn format_host(index: usize) -> String {
     format!("h{index}")
@@ -143,7 +141,7 @@ impl Simulation {
             }) {
                 match self.cluster.get_member(node).role() {
                     Role::Voter => self.cluster.request_handover(node, 0),
-                    _ => self.cluster.request_leave(node, UNATTAINABLE_MARGIN, SlotSet::default()),
+                    _ => self.cluster.request_cancellation(node),
                 }
             }
         }

@@ -153,7 +153,7 @@ impl Simulation {
         }
     }
 
-    /// Gives the founders of the arrays from `first_array` on their machines, and each array a writer.
+    /// Gives the initial members of the arrays from `first_array` on their machines, and each array a writer.
     fn found_arrays(&mut self, plan: &Plan, first_array: usize) {
         for (id, location) in
             plan.groups.iter().flat_map(|group| group.iter_slots()).filter(|(id, _)| id.array >= first_array)

@@ -30,7 +30,7 @@ impl Simulation {
     }
 
     /// Returns whether each slot's host answers, and can start a member at the slot's port.
-    fn can_start_founders(&self, group: &Group) -> bool {
+    fn can_start_initial_members(&self, group: &Group) -> bool {
         let new_ports = |index: usize| {
             let own_slots = group.slots.iter().filter(move |slot| parse_host(&slot.host) == index);
             own_slots.map(|slot| slot.address.port())
@@ -61,7 +61,8 @@ impl Simulation {
         {
             (group, plan) = (plan.groups.len(), larger_plan);
         }
-        if self.owners.len() + array_count > MAX_ARRAY_COUNT || !self.can_start_founders(&plan.groups[group])
+        if self.owners.len() + array_count > MAX_ARRAY_COUNT
+            || !self.can_start_initial_members(&plan.groups[group])
         {
             return;
         }
@@ -77,7 +78,7 @@ impl Simulation {
         let plan = Arc::new(plan);
         self.found_arrays(&plan, first_array);
         self.spread_plan(plan.clone());
-        // A founder gets its genesis with its host's layout.
+        // An initial member gets its genesis with its host's layout.
         slots.iter().for_each(|slot| self.apply_plan(parse_host(&slot.host), &plan));
     }
 

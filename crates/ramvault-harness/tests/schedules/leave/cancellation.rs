@@ -11,7 +11,7 @@ fn count_lost_slots(margin: u8) -> usize {
     let mut lost_count = 0;
     for step_count in (0..2_000).step_by(4) {
         let mut script = Script::start();
-        let (incumbent, peer) = (script.founders[0], script.founders[1]);
+        let (incumbent, peer) = (script.initial_members[0], script.initial_members[1]);
         script.isolate(&[incumbent]);
         let standby = script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Standby);
         script.wait_until("the swap begins", |cluster| cluster.get_status(peer).is_sealed);

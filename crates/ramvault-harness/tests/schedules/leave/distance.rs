@@ -49,13 +49,13 @@ fn run_with_delay<S: DerefMut<Target = Cluster>>(
 fn check_leave(distant_slots: std::ops::Range<usize>) {
     for round_trip_ms in ROUND_TRIPS_MS {
         let mut script = Script::start();
-        let founders = script.founders.clone();
+        let initial_members = script.initial_members.clone();
         run_with_delay(
             &mut script,
-            &founders[distant_slots.clone()],
+            &initial_members[distant_slots.clone()],
             round_trip_ms,
-            |script| script.request_leave(founders[0], 2, SlotSet::default()),
-            |script| !script.is_alive(founders[0]),
+            |script| script.request_leave(initial_members[0], 2, SlotSet::default()),
+            |script| !script.is_alive(initial_members[0]),
         );
         script.resume_service(Written(V1));
     }
@@ -75,7 +75,7 @@ fn a_distant_member_leaves() {
 fn a_distant_member_hands_over() {
     for round_trip_ms in ROUND_TRIPS_MS {
         let mut script = Script::start();
-        let incumbent = script.founders[0];
+        let incumbent = script.initial_members[0];
         let successor = script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Successor);
         script.run_for(Duration::from_secs(1));
         run_with_delay(
@@ -95,12 +95,12 @@ fn a_distant_member_hands_over() {
 fn the_margin_of_a_join_counts_distant_voters() {
     for round_trip_ms in [30, 120, 250] {
         let mut script = Script::start();
-        let founders = script.founders.clone();
-        script.kill(founders[0]);
+        let initial_members = script.initial_members.clone();
+        script.kill(initial_members[0]);
         let successor = script.start_successor(0, 0, 2);
         script.set_route(0, 0, successor);
         let has_joined = |script: &Script| script.get_status(successor).role != Role::Blank;
-        run_with_delay(&mut script, &founders[11..], round_trip_ms, |_| (), has_joined);
+        run_with_delay(&mut script, &initial_members[11..], round_trip_ms, |_| (), has_joined);
         script.resume_service(Written(V1));
     }
 }
@@ -108,7 +108,7 @@ fn the_margin_of_a_join_counts_distant_voters() {
 #[test]
 fn a_member_with_a_round_trip_of_1500_ms_leaves() {
     let mut script = Script::start();
-    let leaver = script.founders[0];
+    let leaver = script.initial_members[0];
     let send_request = |script: &mut Script| script.request_leave(leaver, 2, SlotSet::default());
     run_with_delay(&mut script, &[leaver], 1500, send_request, |script| !script.is_alive(leaver));
 }

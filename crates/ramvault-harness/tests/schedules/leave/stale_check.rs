@@ -12,21 +12,21 @@ use crate::script::*;
 
 fn start_with_two_vacancies(sector_count: u32) -> Script {
     let mut script = Script::start_with(|config| config.sector_counts = vec![sector_count]);
-    let founders = script.founders.clone();
-    assert_eq!(request_leaves(&mut script, &founders[11..], 0, SlotSet::default()), 2);
+    let initial_members = script.initial_members.clone();
+    assert_eq!(request_leaves(&mut script, &initial_members[11..], 0, SlotSet::default()), 2);
     script
 }
 
 fn repeat_leave_request(script: &mut Script, duration_ms: u32) {
     for _ in 0..duration_ms / 100 {
-        let leaver = script.founders[0];
+        let leaver = script.initial_members[0];
         script.request_leave(leaver, 0, SlotSet::default());
         script.run_for(Duration::from_millis(100));
     }
 }
 
 fn corrupt_without_repair(script: &mut Script) {
-    let member = script.founders[10];
+    let member = script.initial_members[10];
     script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT));
     script.drop_messages(move |envelope| {
         envelope.to == member && envelope.get_kind() == MessageKind::FetchReply
@@ -36,7 +36,7 @@ fn corrupt_without_repair(script: &mut Script) {
 #[track_caller]
 fn assert_sector_survives(mut script: Script) {
     repeat_leave_request(&mut script, 8_000);
-    assert!(script.is_alive(script.founders[0]), "a stale tag check has permitted the leave");
+    assert!(script.is_alive(script.initial_members[0]), "a stale tag check has permitted the leave");
     let writer = script.writer;
     assert_eq!(script.read(writer, SECTOR), Written(V1));
 }
@@ -44,7 +44,7 @@ fn assert_sector_survives(mut script: Script) {
 #[test]
 fn a_refusal_discards_a_tag_check_that_took_long() {
     let mut script = start_with_two_vacancies(1_024);
-    let (leaver, slow_member) = (script.founders[0], script.founders[1]);
+    let (leaver, slow_member) = (script.initial_members[0], script.initial_members[1]);
     let replies = script.hold_messages(move |envelope| {
         (envelope.from, envelope.to, envelope.get_kind()) == (slow_member, leaver, MessageKind::FetchReply)
     });
@@ -64,7 +64,7 @@ fn a_refusal_discards_a_tag_check_that_took_long() {
 fn a_failed_ballot_discards_the_tag_check() {
     for kind in [MessageKind::Promise, MessageKind::Leveled] {
         let mut script = start_with_two_vacancies(SECTOR_COUNT);
-        let leaver = script.founders[0];
+        let leaver = script.initial_members[0];
         let answers =
             script.drop_messages(move |envelope| envelope.to == leaver && envelope.get_kind() == kind);
         repeat_leave_request(&mut script, 30_000);
@@ -84,7 +84,7 @@ fn a_failed_ballot_discards_the_tag_check() {
 #[test]
 fn a_leaver_that_is_paused_in_its_ballot_checks_the_tags_again() {
     let mut script = start_with_two_vacancies(SECTOR_COUNT);
-    let leaver = script.founders[0];
+    let leaver = script.initial_members[0];
     let level_replies = script.hold_messages(match_kind(MessageKind::Leveled));
     script.request_leave(leaver, 0, SlotSet::default());
     script.wait_until_held("the promises have shown the margin", |_| true);

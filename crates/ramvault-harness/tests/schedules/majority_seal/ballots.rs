@@ -25,9 +25,9 @@ fn the_proposer_and_a_joiner_may_exit_in_any_phase() {
     use MessageKind::*;
     for kind in [Promise, Leveled, Accepted, Record] {
         let mut script = start_cache_array();
-        let (writer, founders, segment) =
-            (script.writer, script.founders.clone(), script.get_record(0).segment);
-        script.orphan_write(writer, V2, &founders[..12]);
+        let (writer, initial_members, segment) =
+            (script.writer, script.initial_members.clone(), script.get_record(0).segment);
+        script.orphan_write(writer, V2, &initial_members[..12]);
         let phase = script.hold_messages(move |envelope| match &envelope.message.body {
             Body::Record(record) => kind == Record && record.segment > segment,
             _ => envelope.get_kind() == kind,
@@ -49,7 +49,7 @@ fn the_proposer_and_a_joiner_may_exit_in_any_phase() {
 fn a_minority_of_answers_ends_no_phase() {
     for kind in [MessageKind::Promise, MessageKind::Leveled, MessageKind::Accepted] {
         let mut script = start_cache_array();
-        let mute_member = script.founders[12];
+        let mute_member = script.initial_members[12];
         script.set_clock_frozen(mute_member, true);
         script.hold_messages(move |envelope| envelope.from == mute_member && envelope.get_kind() == kind);
         restart_members(&mut script, 0..6);
@@ -64,7 +64,7 @@ fn a_minority_of_answers_ends_no_phase() {
 #[test]
 fn a_majority_seal_grants_no_attach_and_no_leave() {
     let mut script = start_cache_array();
-    let (owner, survivors) = (script.get_record(0).owner, script.founders[4..].to_vec());
+    let (owner, survivors) = (script.get_record(0).owner, script.initial_members[4..].to_vec());
     let probes = script.hold_messages(match_kind(MessageKind::Probe));
     let successor = script.begin_attach(0);
     script.wait_until_held("a member has the attach request", |_| true);
@@ -86,7 +86,7 @@ fn a_majority_seal_grants_no_attach_and_no_leave() {
 #[test]
 fn a_successor_of_a_survivor_takes_its_slot_after_the_recovery() {
     let mut script = start_cache_array();
-    let incumbent = script.founders[12];
+    let incumbent = script.initial_members[12];
     let successor = start_ready_successor(&mut script, 12);
     restart_members(&mut script, 0..6);
     wait_until_recovered(&mut script);
@@ -101,11 +101,11 @@ fn a_successor_of_a_survivor_takes_its_slot_after_the_recovery() {
 fn exits_that_only_candidates_know_permit_the_seal() {
     for candidate_count in [1, 4] {
         let mut script = start_cache_array();
-        let founders = script.founders.clone();
+        let initial_members = script.initial_members.clone();
         let successors =
             Vec::from_iter((0..candidate_count).map(|slot| start_ready_successor(&mut script, slot)));
         restart_members(&mut script, candidate_count..4);
-        for (&successor, &incumbent) in successors.iter().zip(&founders) {
+        for (&successor, &incumbent) in successors.iter().zip(&initial_members) {
             script.kill(incumbent);
             script.set_exited_members(successor, &[incumbent]);
             script.set_dead_members(successor, &[incumbent], PrefillKind::Successor);
@@ -120,10 +120,10 @@ fn exits_that_only_candidates_know_permit_the_seal() {
 #[test]
 fn a_swap_survives_the_exit_of_six_members_that_know_its_record() {
     let mut script = start_cache_array();
-    let (founders, segment) = (script.founders.clone(), script.get_record(0).segment);
-    let (incumbent, informed) = (founders[12], founders[..6].to_vec());
+    let (initial_members, segment) = (script.initial_members.clone(), script.get_record(0).segment);
+    let (incumbent, informed) = (initial_members[12], initial_members[..6].to_vec());
     let outage = script.isolate(&[incumbent]);
-    founders[6..].iter().for_each(|&member| {
+    initial_members[6..].iter().for_each(|&member| {
         script.drop_messages(move |envelope| {
             envelope.from == member && envelope.get_kind() == MessageKind::Probe
         });
@@ -153,14 +153,14 @@ fn a_swap_survives_the_exit_of_six_members_that_know_its_record() {
 #[test]
 fn a_write_that_an_abandoned_ballot_has_forced_is_decoded_for_the_next_level() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let version = script.orphan_write(writer, V2, &founders[..10]);
-    founders[..3].iter().for_each(|&member| script.kill(member));
-    let outage = script.isolate(&founders[3..4]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let version = script.orphan_write(writer, V2, &initial_members[..10]);
+    initial_members[..3].iter().for_each(|&member| script.kill(member));
+    let outage = script.isolate(&initial_members[3..4]);
     let levels = script.drop_messages(match_kind(MessageKind::Leveled));
-    script.order_recovery(0, &founders[..4]);
+    script.order_recovery(0, &initial_members[..4]);
     script.wait_until("the level is forced", |cluster| {
-        founders[10..].iter().all(|&member| cluster.get_status(member).last == version)
+        initial_members[10..].iter().all(|&member| cluster.get_status(member).last == version)
     });
     script.remove_rule(outage);
     script.run_for(Duration::from_secs(1));

@@ -10,7 +10,7 @@ use super::*;
 /// Starts a cache array whose `min_release` still admits an earlier release.
 fn start_upgraded_array() -> Script {
     let script = Script::start_with(|config| {
-        (config.geometry, config.founder_release) = (Geometry::new(7, 6, 32).unwrap(), FIRST_RELEASE + 1)
+        (config.geometry, config.initial_release) = (Geometry::new(7, 6, 32).unwrap(), FIRST_RELEASE + 1)
     });
     assert_eq!(script.get_record(0).format, RecordFormat::V5);
     script
@@ -34,10 +34,10 @@ fn a_new_array_recovers_before_its_first_attach() {
 #[test]
 fn an_array_that_admits_an_earlier_release_has_no_majority_seal() {
     let mut script = start_upgraded_array();
-    let founders = script.founders.clone();
+    let initial_members = script.initial_members.clone();
     restart_members(&mut script, 0..4);
-    let order = script.create_recover_order(0, &founders[..4]);
-    assert_eq!(script.request_recovery(founders[4], &order), Err(RecoverError::Unsupported));
+    let order = script.create_recover_order(0, &initial_members[..4]);
+    assert_eq!(script.request_recovery(initial_members[4], &order), Err(RecoverError::Unsupported));
     assert_no_member_seals(&mut script);
     assert!(probe_array(&mut script).is_lost());
 }
@@ -45,7 +45,7 @@ fn an_array_that_admits_an_earlier_release_has_no_majority_seal() {
 #[test]
 fn the_seal_that_ends_an_upgrade_sets_the_format() {
     let mut script = start_upgraded_array();
-    let proposer = script.founders[0];
+    let proposer = script.initial_members[0];
     raise_min_release(&mut script, proposer);
     assert_eq!(script.get_record(0).format, RecordFormat::V6);
     restart_members(&mut script, 0..6);
@@ -56,11 +56,11 @@ fn the_seal_that_ends_an_upgrade_sets_the_format() {
 #[test]
 fn a_member_of_another_release_keeps_the_old_format() {
     let mut script = start_upgraded_array();
-    let founders = script.founders.clone();
-    script.kill(founders[12]);
+    let initial_members = script.initial_members.clone();
+    script.kill(initial_members[12]);
     let joiner = script.start_clone(0, 12, FIRST_RELEASE + 2);
     script.wait_until_role(joiner, Role::Voter);
-    raise_min_release(&mut script, founders[0]);
+    raise_min_release(&mut script, initial_members[0]);
     assert_eq!(script.get_record(0).format, RecordFormat::V5);
 }
 

@@ -6,7 +6,7 @@ use super::*;
 
 /// Cuts off six members together with `signer`, and has a majority seal replace them.
 fn hide_six_members(script: &mut Script, signer: NodeId) {
-    let hidden = script.founders[..6].to_vec();
+    let hidden = script.initial_members[..6].to_vec();
     script.isolate(&[&hidden[..], &[signer]].concat());
     hidden.iter().enumerate().for_each(|(slot, &member)| script.set_sender_route(signer, slot, member));
     claim_exits(script, &hidden);
@@ -18,7 +18,7 @@ fn hide_six_members(script: &mut Script, signer: NodeId) {
 #[test]
 fn six_hidden_members_do_not_serve_the_old_writer_and_exit_when_they_return() {
     for mut script in [start_cache_array(), Script::start_with_all_spares()] {
-        let (old_writer, founders) = (script.writer, script.founders.clone());
+        let (old_writer, initial_members) = (script.writer, script.initial_members.clone());
         hide_six_members(&mut script, old_writer);
         let writer = script.attach(0);
         script.write(writer, SECTOR, V2);
@@ -27,7 +27,8 @@ fn six_hidden_members_do_not_serve_the_old_writer_and_exit_when_they_return() {
         script.run_for(SETTLING_TIME);
         script.heal();
         script.wait_until("the old writer is fenced and the hidden members exit", |cluster| {
-            cluster.is_fenced(old_writer) && founders[..6].iter().all(|&member| !cluster.is_alive(member))
+            cluster.is_fenced(old_writer)
+                && initial_members[..6].iter().all(|&member| !cluster.is_alive(member))
         });
         assert!(!script.is_confirmed(old_writer, confirmation) && !script.is_committed(old_writer, write));
         assert_ne!(script.get_read_value(old_writer, read), Some(Written(V1)));
@@ -46,7 +47,7 @@ fn six_hidden_members_do_not_prove_their_lifecycle() {
     // The signer asks to attach only once it has a read quorum, so the hidden members get its request directly.
     script.submit(signer, ArrayCommand::AttachInLifecycle { epoch: 2, lifecycle });
     script.run_for(Duration::from_secs(1));
-    for &from in &script.founders.clone()[..6] {
+    for &from in &script.initial_members.clone()[..6] {
         let message = ramvault_protocol::Message {
             segment: script.get_status(from).record.segment,
             body: Body::WrongLifecycle,
@@ -60,18 +61,18 @@ fn six_hidden_members_do_not_prove_their_lifecycle() {
 #[test]
 fn members_that_return_before_the_accept_restore_a_forced_write() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    script.restrict_writer(writer, &founders[..10]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    script.restrict_writer(writer, &initial_members[..10]);
     let catch_up = script.drop_messages(match_kind(MessageKind::CatchUp));
     script.write(writer, SECTOR, V2);
     script.kill(writer);
-    let partition = script.isolate(&founders[..6]);
+    let partition = script.isolate(&initial_members[..6]);
     script.remove_rule(catch_up);
     let level = script.drop_messages(match_kind(MessageKind::Leveled));
-    script.order_recovery(0, &founders[..6]);
+    script.order_recovery(0, &initial_members[..6]);
     let version = script.get_commit(0);
     script.wait_until("the level is forced", |cluster| {
-        founders[10..].iter().all(|&member| cluster.get_status(member).last == version)
+        initial_members[10..].iter().all(|&member| cluster.get_status(member).last == version)
     });
     script.remove_rule(partition);
     script.run_for(SETTLING_TIME);
@@ -84,11 +85,11 @@ fn members_that_return_before_the_accept_restore_a_forced_write() {
 #[test]
 fn a_read_quorum_with_returned_members_adopts_an_accepted_majority_record() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    script.orphan_write(writer, V2, &founders[6..10]);
-    let partition = script.isolate(&founders[..6]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    script.orphan_write(writer, V2, &initial_members[6..10]);
+    let partition = script.isolate(&initial_members[..6]);
     let accepts = script.hold_messages(match_kind(MessageKind::Accepted));
-    claim_exits(&mut script, &founders[..6]);
+    claim_exits(&mut script, &initial_members[..6]);
     script.wait_until("all survivors accept", |cluster| cluster.iter_held().count() >= 6);
     script.remove_rule(partition);
     script.run_for(SETTLING_TIME);

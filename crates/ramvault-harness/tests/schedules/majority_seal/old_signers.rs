@@ -16,13 +16,13 @@ fn is_acknowledged(cluster: &Cluster, writer: NodeId, token: u64) -> bool {
 
 /// Commits `V2` on slots 0 to 9 alone, and tells them so.
 fn commit_without_three_members(script: &mut Script, writer: NodeId) {
-    let founders = script.founders.clone();
-    let outage = script.isolate(&founders[10..]);
-    script.restrict_writer(writer, &founders[..10]);
+    let initial_members = script.initial_members.clone();
+    let outage = script.isolate(&initial_members[10..]);
+    script.restrict_writer(writer, &initial_members[..10]);
     script.write(writer, SECTOR, V2);
     let version = script.get_commit(0);
     script.wait_until("the holders apply the write", |cluster| {
-        founders[..10].iter().all(|&member| cluster.get_status(member).commit == version)
+        initial_members[..10].iter().all(|&member| cluster.get_status(member).commit == version)
     });
     script.remove_rule(outage);
 }
@@ -30,14 +30,14 @@ fn commit_without_three_members(script: &mut Script, writer: NodeId) {
 #[test]
 fn no_seal_gives_up_a_line_that_nobody_can_name() {
     let mut script = start_cache_array();
-    let (writer, founders) = (attach_old_writer(&mut script), script.founders.clone());
+    let (writer, initial_members) = (attach_old_writer(&mut script), script.initial_members.clone());
     commit_without_three_members(&mut script, writer);
     script.kill(writer);
-    founders.iter().for_each(|&member| script.set_owner_connected(member, false));
-    script.isolate(&founders[..6]);
-    script.order_recovery(0, &founders[..6]);
+    initial_members.iter().for_each(|&member| script.set_owner_connected(member, false));
+    script.isolate(&initial_members[..6]);
+    script.order_recovery(0, &initial_members[..6]);
     script.run_for(SETTLING_TIME);
-    assert!(script.get_status(founders[12]).is_sealed && !has_majority_sealed(&script));
+    assert!(script.get_status(initial_members[12]).is_sealed && !has_majority_sealed(&script));
     script.resume_service(Written(V2));
 }
 
@@ -59,14 +59,14 @@ fn a_committed_line_without_a_header_is_left_to_its_connected_signer() {
 #[test]
 fn an_old_signer_acknowledges_no_line_without_its_body() {
     let mut script = start_cache_array();
-    let (writer, founders) = (attach_old_writer(&mut script), script.founders.clone());
-    script.restrict_writer(writer, &founders[3..10]);
-    let outage = script.isolate(&founders[..4]);
+    let (writer, initial_members) = (attach_old_writer(&mut script), script.initial_members.clone());
+    script.restrict_writer(writer, &initial_members[3..10]);
+    let outage = script.isolate(&initial_members[..4]);
     let token = script.begin_write(writer, SECTOR, V2);
     script.run_for(Duration::from_millis(5));
-    script.order_recovery(0, &founders[..4]);
+    script.order_recovery(0, &initial_members[..4]);
     script.run_for(SETTLING_TIME);
-    assert!(script.get_status(founders[12]).is_sealed && !has_majority_sealed(&script));
+    assert!(script.get_status(initial_members[12]).is_sealed && !has_majority_sealed(&script));
     assert!(!script.is_committed(writer, token));
     script.remove_rule(outage);
     script.heal();
@@ -90,12 +90,12 @@ fn an_old_signer_continues_after_a_seal_that_lost_no_line() {
 #[test]
 fn a_recovered_home_acknowledges_no_write_of_an_old_signer() {
     let mut script = Script::start();
-    let (writer, founders) = (attach_old_writer(&mut script), script.founders.clone());
-    let restriction = script.restrict_writer(writer, &founders[6..9]);
+    let (writer, initial_members) = (attach_old_writer(&mut script), script.initial_members.clone());
+    let restriction = script.restrict_writer(writer, &initial_members[6..9]);
     let token = script.begin_write(writer, SECTOR, V2);
     script.run_for(Duration::from_millis(5));
     restart_members(&mut script, 0..6);
-    script.order_recovery(0, &founders[..6]);
+    script.order_recovery(0, &initial_members[..6]);
     script.wait_until("the seal ends", has_majority_sealed);
     script.remove_rule(restriction);
     wait_until_recovered(&mut script);

@@ -10,8 +10,8 @@ fn an_orphan_is_rolled_back_lost_or_kept_by_its_holder_count() {
         (4..=6).flat_map(|exits| (1..=13 - exits).map(move |holders| (exits, holders)))
     {
         let mut script = start_cache_array();
-        let (writer, founders) = (script.writer, script.founders.clone());
-        script.orphan_write(writer, V2, &founders[..exit_count + holder_count]);
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
+        script.orphan_write(writer, V2, &initial_members[..exit_count + holder_count]);
         script.run_for(Duration::from_millis(5));
         restart_members(&mut script, 0..exit_count);
         let expected = match holder_count {
@@ -26,8 +26,8 @@ fn an_orphan_is_rolled_back_lost_or_kept_by_its_holder_count() {
 
 /// Commits `batches` on slots 0 to 9 alone, and kills the writer.
 fn commit_without_three_members(script: &mut Script, batches: &[Vec<(u32, Option<u64>)>]) {
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let outage = script.isolate(&founders[10..]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let outage = script.isolate(&initial_members[10..]);
     for batch in batches {
         let token = script.begin_batch(writer, batch);
         script.wait_until("the batch commits", |cluster| cluster.is_committed(writer, token));
@@ -64,11 +64,11 @@ fn an_undecodable_gap_of_many_messages_is_leveled() {
 #[test]
 fn the_level_waits_for_the_slowest_holder() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    script.orphan_write(writer, V2, &founders[..11]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    script.orphan_write(writer, V2, &initial_members[..11]);
     script.drop_messages(match_kind(MessageKind::Leveled));
     script.hold_messages(move |envelope| {
-        envelope.from == founders[10] && envelope.get_kind() == MessageKind::CatchUpReply
+        envelope.from == initial_members[10] && envelope.get_kind() == MessageKind::CatchUpReply
     });
     restart_members(&mut script, 0..4);
     script.wait_until_held("the level begins", |_| true);
@@ -86,17 +86,17 @@ fn a_reply_that_ends_at_the_size_limit_proves_no_loss() {
         let mut script = Script::start_with(|config| {
             (config.writer.late_member_margin, config.member.limits.message_bytes) = (2, message_bytes)
         });
-        let (writer, founders) = (script.writer, script.founders.clone());
-        let outage = script.isolate(&founders[12..]);
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
+        let outage = script.isolate(&initial_members[12..]);
         (0..SECTOR_COUNT).for_each(|sector| script.write(writer, sector, V2));
         script.kill(writer);
         script.run_for(Duration::from_millis(5));
         restart_members(&mut script, 5..11);
         script.remove_rule(outage);
-        script.order_recovery(0, &founders[5..11]);
+        script.order_recovery(0, &initial_members[5..11]);
         // Slot 11 has no spares, and its longer reply must precede the last one.
         script.hold_messages(move |envelope| {
-            envelope.from == founders[0] && envelope.get_kind() == MessageKind::CatchUpReply
+            envelope.from == initial_members[0] && envelope.get_kind() == MessageKind::CatchUpReply
         });
         for _ in 0..500 {
             script.run_for(Duration::from_millis(2));
@@ -112,9 +112,9 @@ fn a_reply_that_ends_at_the_size_limit_proves_no_loss() {
 #[test]
 fn a_voter_that_missed_the_level_passes_an_undecodable_write() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let version = script.orphan_write(writer, V2, &founders[..10]);
-    let late_member = founders[12];
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let version = script.orphan_write(writer, V2, &initial_members[..10]);
+    let late_member = initial_members[12];
     script.drop_messages(move |envelope| envelope.to == late_member && is_majority_level(envelope));
     restart_members(&mut script, 0..4);
     script.wait_until("the seal ends", has_majority_sealed);
@@ -125,8 +125,8 @@ fn a_voter_that_missed_the_level_passes_an_undecodable_write() {
 #[test]
 fn a_live_writer_learns_of_the_seal_before_its_open_write_commits() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    script.restrict_writer(writer, &founders[4..10]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    script.restrict_writer(writer, &initial_members[4..10]);
     let token = script.begin_write(writer, SECTOR, V2);
     script.run_for(Duration::from_millis(5));
     restart_members(&mut script, 0..4);
@@ -145,11 +145,11 @@ fn a_live_writer_learns_of_the_seal_before_its_open_write_commits() {
 #[test]
 fn nothing_commits_until_a_read_quorum_votes() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let outage = script.restrict_writer(writer, &[]);
     let (version, token) = (script.get_next_version(), script.begin_write(writer, SECTOR, V2));
-    founders[..6].iter().for_each(|&member| script.kill(member));
-    script.order_recovery(0, &founders[..6]);
+    initial_members[..6].iter().for_each(|&member| script.kill(member));
+    script.order_recovery(0, &initial_members[..6]);
     script.wait_until("the seal ends", has_majority_sealed);
     script.remove_rule(outage);
     script.run_for(SETTLING_TIME);
@@ -165,9 +165,9 @@ fn nothing_commits_until_a_read_quorum_votes() {
 #[test]
 fn a_slow_promise_still_rolls_an_undecodable_orphan_back() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    script.orphan_write(writer, V2, &founders[..9]);
-    let slow_member = founders[12];
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    script.orphan_write(writer, V2, &initial_members[..9]);
+    let slow_member = initial_members[12];
     script.set_clock_frozen(slow_member, true);
     script.hold_messages(move |envelope| {
         envelope.from == slow_member && envelope.get_kind() == MessageKind::Promise
@@ -184,14 +184,14 @@ fn a_slow_promise_still_rolls_an_undecodable_orphan_back() {
 fn a_seal_that_only_fills_a_vacancy_rolls_an_undecodable_orphan_back() {
     for (joiner_count, holder_count) in [(3, 4), (3, 6), (5, 5)] {
         let mut script = start_cache_array();
-        let (writer, founders) = (script.writer, script.founders.clone());
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
         let refills = script.hold_messages(match_kind(MessageKind::RefillReply));
-        founders[..6].iter().for_each(|&member| script.kill(member));
+        initial_members[..6].iter().for_each(|&member| script.kill(member));
         let joiners = restart_members(&mut script, 0..joiner_count);
-        script.order_recovery(0, &founders[..6]);
+        script.order_recovery(0, &initial_members[..6]);
         script.wait_until_held("the refill begins", |_| true);
         let probes = script.hold_messages(match_kind(MessageKind::ProbeReply));
-        let proposer = founders[12];
+        let proposer = initial_members[12];
         script.drop_messages(move |envelope| {
             envelope.from != proposer && envelope.get_kind() == MessageKind::Probe
         });
@@ -202,7 +202,7 @@ fn a_seal_that_only_fills_a_vacancy_rolls_an_undecodable_orphan_back() {
         script.release(refills);
         joiners.iter().for_each(|&joiner| script.wait_until_role(joiner, Role::Voter));
         script.run_for(Duration::from_millis(5));
-        script.orphan_write(writer, V2, &founders[6..][..holder_count]);
+        script.orphan_write(writer, V2, &initial_members[6..][..holder_count]);
         script.run_for(Duration::from_millis(5));
         let segment = script.get_record(0).segment;
         let promises = script.hold_messages(move |envelope| {
@@ -225,13 +225,13 @@ fn a_seal_that_only_fills_a_vacancy_rolls_an_undecodable_orphan_back() {
 #[test]
 fn a_vacant_slot_counts_as_no_holder_of_an_orphan() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    founders[..4].iter().for_each(|&member| script.kill(member));
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    initial_members[..4].iter().for_each(|&member| script.kill(member));
     let joiner = script.restart_member(0, 3);
-    script.order_recovery(0, &founders[..4]);
+    script.order_recovery(0, &initial_members[..4]);
     script.wait_until_role(joiner, Role::Voter);
     script.run_for(Duration::from_millis(5));
-    script.orphan_write(writer, V2, &founders[7..]);
+    script.orphan_write(writer, V2, &initial_members[7..]);
     script.run_for(Duration::from_millis(5));
     restart_members(&mut script, 0..4);
     check_recovery(script, Written(V1));
@@ -241,17 +241,19 @@ fn a_vacant_slot_counts_as_no_holder_of_an_orphan() {
 #[test]
 fn a_write_that_all_members_hold_beside_a_vacant_slot_is_not_rolled_back() {
     let mut script = Script::start_with(|config| config.writer.late_member_margin = 0);
-    let (writer, founders) = (script.writer, script.founders.clone());
-    script.request_leave(founders[0], 0, Default::default());
-    script.wait_until_role(founders[0], Role::Retired);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    script.request_leave(initial_members[0], 0, Default::default());
+    script.wait_until_role(initial_members[0], Role::Retired);
     script.run_for(SETTLING_TIME);
     script.write(writer, SECTOR, V2);
     script.isolate(&[writer]);
     script.kill(writer);
     let commit = script.get_commit(0);
-    assert!(founders[1..].iter().all(|&member| script.get_member(member).progress().protected < commit));
+    assert!(
+        initial_members[1..].iter().all(|&member| script.get_member(member).progress().protected < commit)
+    );
     restart_members(&mut script, 0..4);
-    script.order_recovery(0, &founders[1..4]);
+    script.order_recovery(0, &initial_members[1..4]);
     check_recovery_with(script, |_| Corrupt);
 }
 
@@ -259,10 +261,10 @@ fn a_write_that_all_members_hold_beside_a_vacant_slot_is_not_rolled_back() {
 #[test]
 fn a_refilling_joiner_counts_as_no_holder_of_an_orphan() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let joiners = Vec::from_iter((0..2).map(|slot| script.pause_refill(slot, 0).0));
     script.write(writer, 1, V1);
-    script.orphan_write(writer, V2, &[&joiners[..], &founders[2..10]].concat());
+    script.orphan_write(writer, V2, &[&joiners[..], &initial_members[2..10]].concat());
     restart_members(&mut script, 2..6);
     script.wait_until("the seal ends", has_majority_sealed);
     check_recovery(script, Written(V1));
@@ -272,14 +274,16 @@ fn a_refilling_joiner_counts_as_no_holder_of_an_orphan() {
 #[test]
 fn a_discard_whose_provisional_cells_are_all_corrupt_is_leveled() {
     let mut script = start_cache_array();
-    let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
-    script.restrict_writer(writer, &founders[..12]);
+    let (writer, initial_members, version) =
+        (script.writer, script.initial_members.clone(), script.get_next_version());
+    script.restrict_writer(writer, &initial_members[..12]);
     script.drop_messages(move |envelope| envelope.to == writer);
     script.begin_batch(writer, &[(SECTOR, None)]);
-    script.wait_until("12 members store it", |cluster| cluster.get_status(founders[11]).last == version);
+    script
+        .wait_until("12 members store it", |cluster| cluster.get_status(initial_members[11]).last == version);
     script.kill(writer);
     script.declare_sector_lost(0, SECTOR);
-    founders[6..12]
+    initial_members[6..12]
         .iter()
         .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipLogBit(SHARD_BIT)));
     restart_members(&mut script, 0..6);

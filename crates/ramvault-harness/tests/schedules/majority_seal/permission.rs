@@ -19,9 +19,9 @@ fn a_cache_array_recovers_by_itself_while_a_majority_remains() {
 fn an_array_without_a_majority_is_lost_despite_an_order() {
     for (data_count, parity_count, exit_count) in [(7, 6, 7), (6, 8, 7), (5, 10, 8), (10, 3, 7), (10, 5, 8)] {
         let mut script = start_array(data_count, parity_count);
-        let founders = script.founders.clone();
+        let initial_members = script.initial_members.clone();
         restart_members(&mut script, 0..exit_count);
-        script.order_recovery(0, &founders[..exit_count]);
+        script.order_recovery(0, &initial_members[..exit_count]);
         assert_no_member_seals(&mut script);
         let cause = probe_array(&mut script);
         assert!(cause.is_lost() && !cause.is_recoverable(), "{cause:?}");
@@ -32,7 +32,7 @@ fn an_array_without_a_majority_is_lost_despite_an_order() {
 fn a_home_is_recoverable_until_an_order_makes_it_writable() {
     for (parity_count, exit_count) in [(3, 4), (3, 5), (3, 6), (5, 6), (5, 7)] {
         let mut script = start_array(10, parity_count);
-        let (writer, founders) = (script.writer, script.founders.clone());
+        let (writer, initial_members) = (script.writer, script.initial_members.clone());
         script.begin_batch(writer, &[(SECTOR, None)]);
         script.wait_until_stable(writer);
         script.wait_until_at_rest();
@@ -40,7 +40,7 @@ fn a_home_is_recoverable_until_an_order_makes_it_writable() {
         assert_no_member_seals(&mut script);
         let cause = probe_array(&mut script);
         assert!(cause.is_recoverable() && !cause.is_lost(), "{cause:?}");
-        script.order_recovery(0, &founders[..exit_count]);
+        script.order_recovery(0, &initial_members[..exit_count]);
         check_recovery_with(script, |sector| if sector == SECTOR { Discarded } else { Corrupt });
     }
 }
@@ -48,7 +48,7 @@ fn a_home_is_recoverable_until_an_order_makes_it_writable() {
 #[test]
 fn one_declared_death_among_exits_needs_an_order() {
     let mut script = start_cache_array();
-    let rebooted = script.founders[4];
+    let rebooted = script.initial_members[4];
     restart_members(&mut script, 0..4);
     script.kill(rebooted);
     let joiner = script.start_member(0, 4);
@@ -61,18 +61,18 @@ fn one_declared_death_among_exits_needs_an_order() {
 #[test]
 fn the_exit_of_an_earlier_member_does_not_remove_its_successor() {
     let mut script = start_cache_array();
-    let founder = script.founders[3];
+    let initial_member = script.initial_members[3];
     let successor = script.cycle_member(3);
     script.isolate(&[successor]);
     restart_members(&mut script, 0..3);
-    claim_exits(&mut script, &[founder]);
+    claim_exits(&mut script, &[initial_member]);
     assert_no_member_seals(&mut script);
 }
 
 #[test]
 fn a_silent_member_delays_the_seal_and_stays() {
     let mut script = start_cache_array();
-    let silent_member = script.founders[12];
+    let silent_member = script.initial_members[12];
     script.isolate(&[silent_member]);
     restart_members(&mut script, 0..4);
     assert_no_member_seals(&mut script);
@@ -85,7 +85,7 @@ fn a_silent_member_delays_the_seal_and_stays() {
 fn candidates_after_reboots_cause_no_seal_and_join_after_an_order() {
     for kind in [PrefillKind::Successor, PrefillKind::Standby] {
         let mut script = start_cache_array();
-        let rebooted = script.founders[..6].to_vec();
+        let rebooted = script.initial_members[..6].to_vec();
         for (slot, &member) in rebooted.iter().enumerate() {
             script.kill(member);
             let candidate = script.start_member(0, slot);
@@ -101,21 +101,23 @@ fn candidates_after_reboots_cause_no_seal_and_join_after_an_order() {
 #[test]
 fn an_order_removes_no_member_that_answers() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
-    script.order_recovery(0, &founders[..6]);
+    let initial_members = script.initial_members.clone();
+    script.order_recovery(0, &initial_members[..6]);
     assert_no_member_seals(&mut script);
     restart_members(&mut script, 0..4);
-    script.order_recovery(0, &founders[..6]);
+    script.order_recovery(0, &initial_members[..6]);
     wait_until_recovered(&mut script);
-    assert!(founders[4..].iter().all(|member| script.get_record(0).find_slot(member.get_key()).is_some()));
+    assert!(
+        initial_members[4..].iter().all(|member| script.get_record(0).find_slot(member.get_key()).is_some())
+    );
 }
 
 #[test]
 fn a_named_member_that_answers_only_the_prepare_stays() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
-    let (slow_member, last_promiser) = (founders[3], founders[12]);
-    founders[..3].iter().for_each(|&member| script.kill(member));
+    let initial_members = script.initial_members.clone();
+    let (slow_member, last_promiser) = (initial_members[3], initial_members[12]);
+    initial_members[..3].iter().for_each(|&member| script.kill(member));
     script.drop_messages(move |envelope| {
         envelope.to == slow_member && envelope.get_kind() == MessageKind::Probe
     });
@@ -123,7 +125,7 @@ fn a_named_member_that_answers_only_the_prepare_stays() {
     let promises = script.hold_messages(move |envelope| {
         envelope.from == last_promiser && envelope.get_kind() == MessageKind::Promise
     });
-    script.order_recovery(0, &founders[..4]);
+    script.order_recovery(0, &initial_members[..4]);
     script.wait_until_held("the seal lacks one promise", |_| true);
     script.run_for(Duration::from_millis(5));
     script.release(promises);
@@ -136,14 +138,14 @@ fn a_named_member_that_answers_only_the_prepare_stays() {
 #[test]
 fn a_wrong_or_replayed_order_is_refused() {
     let mut script = Script::start();
-    let (founders, receiver) = (script.founders.clone(), script.founders[12]);
-    let earlier_order = script.create_recover_order(0, &founders[..4]);
+    let (initial_members, receiver) = (script.initial_members.clone(), script.initial_members[12]);
+    let earlier_order = script.create_recover_order(0, &initial_members[..4]);
     let writer = script.attach(0);
     script.wait_until_at_rest();
-    let expired_order = script.create_recover_order(0, &founders[..4]);
+    let expired_order = script.create_recover_order(0, &initial_members[..4]);
     script.run_for(RecoverOrder::LIFETIME);
-    script.isolate(&founders[..4]);
-    let order = script.create_recover_order(0, &founders[..4]);
+    script.isolate(&initial_members[..4]);
+    let order = script.create_recover_order(0, &initial_members[..4]);
     let (other_array, stranger) = (ArrayId([0; 32]), writer.get_key());
     let with_challenge =
         |node: NodeId, time| RecoverOrder { challenges: vec![(node.get_key(), time)], ..order.clone() };
@@ -161,7 +163,7 @@ fn a_wrong_or_replayed_order_is_refused() {
             RecoverError::UnknownMember { key: stranger },
             RecoverOrder { dead_keys: vec![stranger], ..order.clone() },
         ),
-        (RecoverError::NoChallenge, with_challenge(founders[11], script.get_time())),
+        (RecoverError::NoChallenge, with_challenge(initial_members[11], script.get_time())),
         (RecoverError::NoChallenge, with_challenge(receiver, Duration::MAX)),
     ];
     for (expected, order) in cases {
@@ -174,10 +176,10 @@ fn a_wrong_or_replayed_order_is_refused() {
 #[test]
 fn an_order_expires_while_a_further_member_is_silent() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
-    script.isolate(&founders[..4]);
-    let outage = script.isolate(&founders[12..]);
-    script.order_recovery(0, &founders[..4]);
+    let initial_members = script.initial_members.clone();
+    script.isolate(&initial_members[..4]);
+    let outage = script.isolate(&initial_members[12..]);
+    script.order_recovery(0, &initial_members[..4]);
     script.run_for(RecoverOrder::LIFETIME);
     script.remove_rule(outage);
     assert_no_member_seals(&mut script);
@@ -187,10 +189,10 @@ fn an_order_expires_while_a_further_member_is_silent() {
 #[test]
 fn an_order_ends_when_a_read_quorum_answers() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
-    script.order_recovery(0, &founders[..4]);
+    let initial_members = script.initial_members.clone();
+    script.order_recovery(0, &initial_members[..4]);
     script.run_for(Duration::from_secs(1));
-    script.isolate(&founders[..4]);
+    script.isolate(&initial_members[..4]);
     let joiner = script.start_clone(0, 0, FIRST_RELEASE);
     assert_no_member_seals(&mut script);
     script.kill(joiner);
@@ -201,9 +203,9 @@ fn an_order_ends_when_a_read_quorum_answers() {
 #[test]
 fn an_order_ends_with_its_segment() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
+    let initial_members = script.initial_members.clone();
     restart_members(&mut script, 0..4);
-    script.order_recovery(0, &founders[..4]);
+    script.order_recovery(0, &initial_members[..4]);
     wait_until_recovered(&mut script);
     restart_members(&mut script, 0..4);
     assert_no_member_seals(&mut script);
@@ -213,26 +215,26 @@ fn an_order_ends_with_its_segment() {
 #[test]
 fn a_named_member_that_answers_during_the_level_stays() {
     let mut script = Script::start();
-    let founders = script.founders.clone();
-    founders[..3].iter().for_each(|&member| script.kill(member));
-    let outage = script.isolate(&founders[3..4]);
-    let slow_members = founders[9..].to_vec();
+    let initial_members = script.initial_members.clone();
+    initial_members[..3].iter().for_each(|&member| script.kill(member));
+    let outage = script.isolate(&initial_members[3..4]);
+    let slow_members = initial_members[9..].to_vec();
     let levels = script
         .hold_messages(move |envelope| slow_members.contains(&envelope.to) && is_majority_level(envelope));
-    script.order_recovery(0, &founders[..4]);
+    script.order_recovery(0, &initial_members[..4]);
     script.wait_until_held("the level begins", |_| true);
     script.remove_rule(outage);
     script.run_for(Duration::from_millis(30));
     script.release(levels);
     script.run_for(SETTLING_TIME);
-    assert!(script.get_record(0).find_slot(founders[3].get_key()).is_some());
+    assert!(script.get_record(0).find_slot(initial_members[3].get_key()).is_some());
     script.resume_service(Written(V1));
 }
 
 #[test]
 fn a_candidate_whose_incumbent_was_only_declared_dead_permits_no_seal() {
     let mut script = start_cache_array();
-    let incumbent = script.founders[0];
+    let incumbent = script.initial_members[0];
     let successor = start_ready_successor(&mut script, 0);
     restart_members(&mut script, 1..4);
     script.kill(incumbent);

@@ -24,7 +24,7 @@ fn six_joiners_may_exit_during_their_refill() {
 }
 
 #[test]
-fn an_array_survives_the_exit_of_every_founder_in_turn() {
+fn an_array_survives_the_exit_of_every_initial_member_in_turn() {
     let mut script = start_cache_array();
     for slots in [0..6, 6..12, 7..13] {
         restart_members(&mut script, slots);
@@ -36,10 +36,10 @@ fn an_array_survives_the_exit_of_every_founder_in_turn() {
 #[test]
 fn refilling_members_pass_an_undecodable_write() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
     (0..2).for_each(|slot| _ = script.pause_refill(slot, 0));
     script.write(writer, 1, V1);
-    script.orphan_write(writer, V2, &founders[2..12]);
+    script.orphan_write(writer, V2, &initial_members[2..12]);
     restart_members(&mut script, 2..6);
     script.wait_until("the seal ends", has_majority_sealed);
     check_recovery(script, Corrupt);
@@ -49,7 +49,7 @@ fn refilling_members_pass_an_undecodable_write() {
 fn a_corrupt_cell_costs_its_sector_only_if_too_few_shards_remain() {
     for (exit_count, expected) in [(5, Written(V1)), (6, Corrupt)] {
         let mut script = start_cache_array();
-        let damaged_member = script.founders[12];
+        let damaged_member = script.initial_members[12];
         restart_members(&mut script, 0..exit_count);
         script.corrupt(damaged_member, SECTOR, Corruption::FlipBit(SHARD_BIT));
         check_recovery(script, expected);
@@ -60,7 +60,7 @@ fn a_corrupt_cell_costs_its_sector_only_if_too_few_shards_remain() {
 fn old_cells_on_the_survivors_do_not_bring_an_old_value_back() {
     for replaced_count in [1, 4, 7] {
         let mut script = start_cache_array();
-        let (writer, members) = (script.writer, script.founders[6..][..replaced_count].to_vec());
+        let (writer, members) = (script.writer, script.initial_members[6..][..replaced_count].to_vec());
         let cells = Vec::from_iter(members.iter().map(|&member| script.copy_cell(member, SECTOR)));
         script.write(writer, SECTOR, V2);
         script.wait_until_at_rest();
@@ -75,7 +75,7 @@ fn old_cells_on_the_survivors_do_not_bring_an_old_value_back() {
 #[test]
 fn a_refill_from_a_majority_waits_for_every_member() {
     let mut script = start_cache_array();
-    let (damaged_member, slow_member) = (script.founders[11], script.founders[12]);
+    let (damaged_member, slow_member) = (script.initial_members[11], script.initial_members[12]);
     script.hold_messages(move |envelope| {
         envelope.from == slow_member
             && matches!(envelope.get_kind(), MessageKind::FetchReply | MessageKind::RefillReply)
@@ -92,12 +92,12 @@ fn a_refill_from_a_majority_waits_for_every_member() {
 #[test]
 fn a_home_keeps_the_writes_that_its_spares_decode() {
     let mut script = Script::start_with_all_spares();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    founders[..3].iter().for_each(|&member| script.kill(member));
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    initial_members[..3].iter().for_each(|&member| script.kill(member));
     script.write(writer, SECTOR, V2);
     restart_members(&mut script, 0..6);
     script.drop_messages(match_kind(MessageKind::Refill));
-    script.order_recovery(0, &founders[..6]);
+    script.order_recovery(0, &initial_members[..6]);
     script.run_for(SETTLING_TIME);
     assert!(has_majority_sealed(&script));
     check_recovery_with(script, |sector| if sector == SECTOR { Written(V2) } else { Corrupt });
@@ -106,12 +106,12 @@ fn a_home_keeps_the_writes_that_its_spares_decode() {
 #[test]
 fn a_home_keeps_the_ranges_that_an_earlier_joiner_has_copied() {
     let mut script = Script::start_with(|config| config.sector_counts = vec![140]);
-    let founders = script.founders.clone();
+    let initial_members = script.initial_members.clone();
     let (joiner, _) = script.pause_refill(0, 1);
     let copied_count = list_shards(&script, joiner).len() as u32;
     assert!((1..140).contains(&copied_count));
     restart_members(&mut script, 1..4);
-    script.order_recovery(0, &founders[1..4]);
+    script.order_recovery(0, &initial_members[1..4]);
     script.wait_until("the seal ends", has_majority_sealed);
     script.run_for(SETTLING_TIME);
     check_recovery_with(script, |sector| if sector < copied_count { Written(V1) } else { Corrupt });
@@ -121,13 +121,13 @@ fn a_home_keeps_the_ranges_that_an_earlier_joiner_has_copied() {
 #[test]
 fn a_home_loses_a_write_that_was_stable_on_one_member_before_the_seal() {
     let mut script = Script::start_with_all_spares();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let informed_member = founders[12];
-    script.kill(founders[0]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let informed_member = initial_members[12];
+    script.kill(initial_members[0]);
     script.write(writer, SECTOR, V2);
     script.run_for(Duration::from_millis(100));
     script.kill(writer);
-    script.order_recovery(0, &founders[..4]);
+    script.order_recovery(0, &initial_members[..4]);
     let reports = script.drop_messages(move |envelope| {
         let has_progress = matches!(envelope.get_kind(), MessageKind::Status | MessageKind::ProbeReply);
         (has_progress && envelope.to != informed_member) || envelope.get_kind() == MessageKind::Refill
@@ -135,13 +135,13 @@ fn a_home_loses_a_write_that_was_stable_on_one_member_before_the_seal() {
     script.restart_member(0, 0);
     script.run_for(SETTLING_TIME);
     let is_stable = |member: &&NodeId| script.get_status(**member).stable == script.get_commit(0);
-    assert_eq!(Vec::from_iter(founders[1..].iter().filter(is_stable)), [&informed_member]);
+    assert_eq!(Vec::from_iter(initial_members[1..].iter().filter(is_stable)), [&informed_member]);
 
-    script.isolate(&founders[1..4]);
+    script.isolate(&initial_members[1..4]);
     let joiner = script.start_member(0, 1);
     script.run_for(Duration::from_millis(10));
     script.kill(joiner);
-    script.order_recovery(0, &founders[1..4]);
+    script.order_recovery(0, &initial_members[1..4]);
     script.wait_until("the seal ends", has_majority_sealed);
     assert!(script.get_record(0).find_slot(joiner.get_key()).is_some());
     script.remove_rule(reports);
@@ -155,8 +155,8 @@ fn a_home_loses_a_write_that_was_stable_on_one_member_before_the_seal() {
 #[test]
 fn a_stable_write_without_shards_blocks_no_level() {
     let mut script = start_cache_array();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let version = script.orphan_write(writer, V2, &founders[..10]);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let version = script.orphan_write(writer, V2, &initial_members[..10]);
     let refills = script.hold_messages(match_kind(MessageKind::RefillReply));
     let joiners = restart_members(&mut script, 0..4);
     let receivers = joiners.clone();
@@ -164,10 +164,12 @@ fn a_stable_write_without_shards_blocks_no_level() {
         receivers.contains(&envelope.to)
             && matches!(envelope.get_kind(), MessageKind::Status | MessageKind::FetchReply)
     });
-    script.wait_until("the write is stable", |cluster| cluster.get_status(founders[4]).stable == version);
+    script.wait_until("the write is stable", |cluster| {
+        cluster.get_status(initial_members[4]).stable == version
+    });
     script.release(refills);
     joiners.iter().for_each(|&joiner| script.wait_until_role(joiner, Role::Voter));
-    founders[10..].iter().for_each(|&member| script.kill(member));
+    initial_members[10..].iter().for_each(|&member| script.kill(member));
     script.remove_rule(reports);
     let writer = script.attach(0);
     assert_eq!(script.read(writer, 1), Written(V1));
@@ -177,8 +179,8 @@ fn a_stable_write_without_shards_blocks_no_level() {
 #[test]
 fn a_home_loses_a_write_that_delayed_reports_make_stable_after_four_losses() {
     let mut script = Script::start_with_all_spares();
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let laggard = founders[11];
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let laggard = initial_members[11];
     script.write(writer, SECTOR, V2);
     script.drop_messages(move |envelope| envelope.to == writer);
     script.hold_messages(move |envelope| envelope.to == laggard && envelope.from != writer);
@@ -189,7 +191,7 @@ fn a_home_loses_a_write_that_delayed_reports_make_stable_after_four_losses() {
     script.run_for(Duration::from_millis(10));
     script.kill(joiner);
     script.wait_until("the joiner is listed", |cluster| cluster.get_record(0).segment > segment);
-    founders[..3].iter().for_each(|&member| script.kill(member));
+    initial_members[..3].iter().for_each(|&member| script.kill(member));
     script.deliver_held(|held| held.get_kind() == MessageKind::Status && held.message.segment == segment);
     assert_eq!(script.get_status(laggard).stable, script.get_commit(0));
     script.heal();
@@ -197,6 +199,6 @@ fn a_home_loses_a_write_that_delayed_reports_make_stable_after_four_losses() {
     for slot in [0, 1, 2, 12] {
         script.restart_member(0, slot);
     }
-    script.order_recovery(0, &[&founders[..3], &[joiner]].concat());
+    script.order_recovery(0, &[&initial_members[..3], &[joiner]].concat());
     check_recovery_with(script, |_| Corrupt);
 }

@@ -7,14 +7,14 @@ use super::*;
 
 /// Kills slot 0, whose `successor` takes its address, and restarts the slots from 1 to `loss_count - 1`.
 fn lose_members(script: &mut Script, successor: NodeId, loss_count: usize) {
-    let incumbent = script.founders[0];
+    let incumbent = script.initial_members[0];
     script.kill(incumbent);
     script.set_route(0, 0, successor);
     restart_members(script, 1..loss_count);
 }
 
 fn recover_home(script: &mut Script) {
-    let dead_members = script.founders[..4].to_vec();
+    let dead_members = script.initial_members[..4].to_vec();
     script.run_for(SETTLING_TIME);
     script.order_recovery(0, &dead_members);
     script.wait_until("the seal ends", has_majority_sealed);
@@ -23,7 +23,7 @@ fn recover_home(script: &mut Script) {
 /// Returns a successor of slot 0 that has `V1` of every sector, although `SECTOR` has `V2` on the members.
 fn start_lagging_successor(script: &mut Script) -> NodeId {
     let successor = start_ready_successor(script, 0);
-    let (writer, incumbent) = (script.writer, script.founders[0]);
+    let (writer, incumbent) = (script.writer, script.initial_members[0]);
     script.drop_messages(move |envelope| {
         envelope.to == successor
             && (envelope.from == incumbent || envelope.get_kind() == MessageKind::CatchUpReply)
@@ -87,7 +87,7 @@ fn a_retained_cell_of_an_unknown_version_is_erased() {
     script.declare_sector_lost(0, SECTOR);
     let refills = script.hold_messages(match_kind(MessageKind::Refill));
     recover_home(&mut script);
-    for member in script.founders.clone()[4..9].iter() {
+    for member in script.initial_members.clone()[4..9].iter() {
         script.corrupt(*member, SECTOR, Corruption::FlipBit(SHARD_BIT));
     }
     script.release(refills);
@@ -106,7 +106,7 @@ fn erasure_waits_for_the_refill_of_a_retained_table() {
     recover_home(&mut script);
     script.wait_until("the other joiners vote", |cluster| count_voters(cluster) == 12);
     script.run_for(SETTLING_TIME);
-    assert!(script.get_status(script.founders[12]).stable < version);
+    assert!(script.get_status(script.initial_members[12]).stable < version);
     check_recovery(script, Written(V2));
 }
 
@@ -130,7 +130,7 @@ fn a_gather_buffers_no_stale_retained_shard() {
     assert_eq!(list_buffered_versions(&script), []);
 
     // One voter's answer stays held, so the gather stays open.
-    let slow_voter = script.founders[12];
+    let slow_voter = script.initial_members[12];
     script.deliver_held(|envelope| envelope.to == joiner && envelope.from != slow_voter);
     script.run_for(Duration::from_millis(5));
     let versions = list_buffered_versions(&script);
@@ -143,7 +143,7 @@ fn a_gather_buffers_no_stale_retained_shard() {
 fn a_dead_successor_does_not_stall_the_cache_array() {
     let mut script = start_cache_array();
     let successor = start_ready_successor(&mut script, 0);
-    let dead_members = script.founders[..4].to_vec();
+    let dead_members = script.initial_members[..4].to_vec();
     dead_members.iter().for_each(|&node| script.kill(node));
     script.run_for(SETTLING_TIME);
     script.kill(successor);
@@ -156,7 +156,7 @@ fn a_dead_successor_does_not_stall_the_cache_array() {
 fn a_second_order_recovers_a_home_whose_successor_has_just_died() {
     let mut script = Script::start();
     let successor = start_ready_successor(&mut script, 0);
-    let dead_members = script.founders[..4].to_vec();
+    let dead_members = script.initial_members[..4].to_vec();
     lose_members(&mut script, successor, 4);
     script.run_for(SETTLING_TIME);
     script.restart_member(0, 0);
@@ -172,7 +172,7 @@ fn a_second_order_recovers_a_home_whose_successor_has_just_died() {
 fn two_retained_tables_complete_eight_voters_across_a_second_seal() {
     let mut script = Script::start();
     let successors = [0, 1].map(|slot| start_ready_successor(&mut script, slot));
-    let dead_members = script.founders[..5].to_vec();
+    let dead_members = script.initial_members[..5].to_vec();
     for (slot, successor) in successors.into_iter().enumerate() {
         script.kill(dead_members[slot]);
         script.set_route(0, slot, successor);

@@ -46,8 +46,8 @@ pub fn interrupt_at_messages<T>(
         for message_count in (1..).step_by(stride) {
             let mut testbed = start_testbed(home_count, target_count, 0);
             let (migration, count) = (start_migration(&mut testbed), Rc::new(Cell::new(0)));
-            let (writers, rule_count) = (testbed.world.borrow().writer_processes.clone(), count.clone());
-            testbed.world.borrow_mut().cluster.drop_messages(move |envelope| {
+            let (writers, rule_count) = (testbed.simulation.borrow().writer_processes.clone(), count.clone());
+            testbed.simulation.borrow_mut().cluster.drop_messages(move |envelope| {
                 let is_counted =
                     [envelope.from, envelope.to].iter().any(|node| writers.borrow().contains_key(node));
                 rule_count.set(rule_count.get() + u64::from(is_counted));
@@ -67,7 +67,7 @@ pub fn interrupt_at_messages<T>(
 
 /// Returns which volumes serve a signer.
 pub fn spend_everywhere(testbed: &mut Testbed) -> Vec<bool> {
-    let volume_count = testbed.world.borrow().volumes.len();
+    let volume_count = testbed.simulation.borrow().volumes.len();
     (0..volume_count).map(|volume| testbed.spend_all(volume).is_ok()).collect()
 }
 
@@ -97,7 +97,7 @@ fn a_migration_that_may_not_fence_continues_after_a_crash_at_any_message() {
 #[test]
 fn a_target_refuses_signers_before_any_migration() {
     let mut testbed = start_testbed(1, 1, 0);
-    let lifecycle = Lifecycle::Importing { source: testbed.world.borrow().volumes[SOURCE].id };
+    let lifecycle = Lifecycle::Importing { source: testbed.simulation.borrow().volumes[SOURCE].id };
     assert_eq!(testbed.spend_all(TARGET), Err(InvalidArgument::InactiveVolume { lifecycle }.into()));
 }
 
@@ -208,11 +208,11 @@ fn a_sector_that_was_rewritten_with_the_same_content_is_copied_again() {
 #[test]
 fn a_replay_of_every_message_of_a_migration_changes_nothing() {
     let mut testbed = start_testbed(1, 1, 0);
-    let recording = testbed.world.borrow_mut().cluster.copy_messages(|_| true);
+    let recording = testbed.simulation.borrow_mut().cluster.copy_messages(|_| true);
     testbed.migrate(TARGET).unwrap();
     testbed.spend_all(TARGET).unwrap();
     let lifecycles = [SOURCE, TARGET].map(|volume| testbed.get_lifecycles(volume));
-    testbed.world.borrow_mut().cluster.release(recording);
+    testbed.simulation.borrow_mut().cluster.release(recording);
     testbed.run_for(SETTLING_TIME);
     assert_eq!([SOURCE, TARGET].map(|volume| testbed.get_lifecycles(volume)), lifecycles);
     testbed.assert_migrated(TARGET);
@@ -254,16 +254,16 @@ fn run_random_schedule(seed: u64, start_migration: MigrationStarter) -> bool {
         let rule_random = RefCell::new(ChaCha8Rng::seed_from_u64(random.random()));
         move |_: &_| rule_random.borrow_mut().random_bool(rate)
     };
-    testbed.world.borrow_mut().cluster.drop_messages(create_predicate());
-    testbed.world.borrow_mut().cluster.hold_messages(create_predicate());
-    testbed.world.borrow_mut().cluster.copy_messages(create_predicate());
+    testbed.simulation.borrow_mut().cluster.drop_messages(create_predicate());
+    testbed.simulation.borrow_mut().cluster.hold_messages(create_predicate());
+    testbed.simulation.borrow_mut().cluster.copy_messages(create_predicate());
     let mut processes = Vec::new();
     for _ in 0..24 {
         run_random_action(&mut testbed, &mut random, &mut processes, start_migration);
     }
     let find_successor = |testbed: &Testbed| {
         let is_named = |&target: &usize| {
-            let successor = Some(testbed.world.borrow().volumes[target].id);
+            let successor = Some(testbed.simulation.borrow().volumes[target].id);
             testbed.get_lifecycles(SOURCE).contains(&Lifecycle::Retired { successor })
         };
         [TARGET, OTHER_TARGET].into_iter().find(is_named)
@@ -271,7 +271,7 @@ fn run_random_schedule(seed: u64, start_migration: MigrationStarter) -> bool {
     let has_retired = find_successor(&testbed).is_some();
 
     processes.into_iter().for_each(|process| testbed.kill(process));
-    testbed.world.borrow_mut().cluster.heal();
+    testbed.simulation.borrow_mut().cluster.heal();
     testbed.run_for(SETTLING_TIME);
     let target = find_successor(&testbed).unwrap_or(TARGET);
     testbed.migrate(target).unwrap();
@@ -286,7 +286,7 @@ fn run_random_action(
     start_migration: MigrationStarter,
 ) {
     let volume = random.random_range(SOURCE..=OTHER_TARGET);
-    let array = random.random_range(0..testbed.world.borrow().cluster.get_array_count());
+    let array = random.random_range(0..testbed.simulation.borrow().cluster.get_array_count());
     let process = (!processes.is_empty())
         .then(|| processes[processes.len() - 1 - random.random_range(0..processes.len().min(3))]);
     match (random.random_range(0..8), process) {
@@ -302,16 +302,17 @@ fn run_random_action(
         }
         // The host hides one array from the newest process, for good.
         (6, _) => {
-            let (world, process) = (&mut *testbed.world.borrow_mut(), processes.last().copied());
-            let (members, writers) = (world.cluster.get_members(array), world.writer_processes.clone());
-            world.cluster.drop_messages(move |envelope| {
+            let (simulation, process) = (&mut *testbed.simulation.borrow_mut(), processes.last().copied());
+            let (members, writers) =
+                (simulation.cluster.get_members(array), simulation.writer_processes.clone());
+            simulation.cluster.drop_messages(move |envelope| {
                 members.contains(&envelope.to)
                     && process.is_some()
                     && writers.borrow().get(&envelope.from).copied() == process
             });
         }
-        (7, _) if testbed.world.borrow().cluster.get_down_slots(array).is_empty() => {
-            testbed.world.borrow_mut().cluster.restart_member(array, random.random_range(0..5));
+        (7, _) if testbed.simulation.borrow().cluster.get_down_slots(array).is_empty() => {
+            testbed.simulation.borrow_mut().cluster.restart_member(array, random.random_range(0..5));
         }
         _ => {}
     }
@@ -323,7 +324,7 @@ fn run_random_steps(testbed: &mut Testbed, random: &mut ChaCha8Rng) {
     for index in 0..1 << random.random_range(4..14) {
         testbed.run_step();
         if index % 64 == 0 {
-            let cluster = &mut testbed.world.borrow_mut().cluster;
+            let cluster = &mut testbed.simulation.borrow_mut().cluster;
             for envelope in cluster.take_held(|_| true) {
                 cluster.send(envelope, Duration::from_micros(1 << random.random_range(6..23)));
             }

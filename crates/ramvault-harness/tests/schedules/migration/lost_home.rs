@@ -12,21 +12,21 @@ use ramvault_protocol::volume::{InvalidArgument, VolumeError, WriteRouting};
 
 use super::refusals::list_members;
 use super::signer::spend_all;
+use super::simulation::VolumeShape;
 use super::testbed::{CAPACITY, SOURCE, Testbed};
-use super::world::VolumeShape;
 use super::{TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
 
 /// Kills the fewest members that lose `array`, and lets blank ones take their addresses.
 pub fn lose_array(testbed: &mut Testbed, volume: usize, array: usize) {
-    let world = &mut *testbed.world.borrow_mut();
-    for slot in 0..world.cluster.get_config().geometry.blocking_quorum() {
-        world.cluster.restart_member(world.arrays[volume][array], slot);
+    let simulation = &mut *testbed.simulation.borrow_mut();
+    for slot in 0..simulation.cluster.get_config().geometry.blocking_quorum() {
+        simulation.cluster.restart_member(simulation.arrays[volume][array], slot);
     }
 }
 
 pub fn list_home_sectors(testbed: &Testbed, volume: usize, home: usize) -> Vec<u64> {
-    let layout = &testbed.world.borrow().volumes[volume].layout;
+    let layout = &testbed.simulation.borrow().volumes[volume].layout;
     (0..CAPACITY).filter(|&sector| layout.locate_sector(sector).unwrap().home == home).collect()
 }
 
@@ -48,14 +48,14 @@ pub fn assert_other_sectors_serve(testbed: &mut Testbed, volume: usize, lost_sec
 #[test]
 fn only_the_unreadable_sectors_of_a_lost_home_are_given_up() {
     let mut testbed = start_testbed(1, 1, 0);
-    let layout = testbed.world.borrow().volumes[SOURCE].layout.clone();
+    let layout = testbed.simulation.borrow().volumes[SOURCE].layout.clone();
     let home = layout.locate_sector(0).unwrap().home;
     let home_sectors =
         Vec::from_iter((0..CAPACITY).filter(|&sector| layout.locate_sector(sector).unwrap().home == home));
     testbed.write_routing = WriteRouting::AlwaysCache;
     testbed.run_signer(SOURCE, async |signer| signer.spend(0).await).unwrap();
     for member in list_members(&testbed, SOURCE, home) {
-        testbed.world.borrow_mut().cluster.kill(member);
+        testbed.simulation.borrow_mut().cluster.kill(member);
     }
     let result = testbed.run_signer(SOURCE, async move |signer| {
         let mut sectors = Vec::new();
@@ -82,18 +82,21 @@ fn a_target_that_loses_a_home_in_its_activation_serves_the_others() {
         let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
         let migration = testbed.run_migration_until(TARGET, Step::Activate);
         let members = [1, 2].map(|home| list_members(&testbed, TARGET, home)).concat();
-        let rule =
-            testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to));
+        let rule = testbed
+            .simulation
+            .borrow_mut()
+            .cluster
+            .drop_messages(move |envelope| members.contains(&envelope.to));
         testbed.wait_until("an array is active", |testbed| {
             testbed.get_lifecycles(TARGET).contains(&Lifecycle::Active)
         });
         testbed.kill(migration.process);
-        testbed.world.borrow_mut().cluster.remove_rule(rule);
+        testbed.simulation.borrow_mut().cluster.remove_rule(rule);
         match has_blank_members {
             true => lose_array(&mut testbed, TARGET, 1),
             false => list_members(&testbed, TARGET, 1)[..2]
                 .iter()
-                .for_each(|&member| testbed.world.borrow_mut().cluster.kill(member)),
+                .for_each(|&member| testbed.simulation.borrow_mut().cluster.kill(member)),
         }
         testbed.run_for(SETTLING_TIME);
         // Success would permit the erasure of the source, although the host may only have faked the loss.
@@ -110,10 +113,10 @@ fn a_home_that_is_still_importing_fails_only_its_own_sectors() {
     let migration = testbed.run_migration_until(TARGET, Step::Activate);
     let members = list_members(&testbed, TARGET, 1);
     let rule =
-        testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to));
+        testbed.simulation.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to));
     testbed.wait_until("home 0 is active", |testbed| testbed.get_lifecycles(TARGET)[0] == Lifecycle::Active);
     testbed.kill(migration.process);
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    testbed.simulation.borrow_mut().cluster.remove_rule(rule);
     testbed.run_for(SETTLING_TIME);
     let sectors = list_home_sectors(&testbed, TARGET, 1);
     let (sector, lifecycle) = (sectors[0], testbed.get_lifecycles(TARGET)[1]);
@@ -140,7 +143,7 @@ fn a_silent_home_is_not_reported_as_lost_beside_a_lost_one() {
         super::refusals::write_back(&mut testbed);
         lose_array(&mut testbed, SOURCE, lost_home);
         let members = list_members(&testbed, SOURCE, silent_home);
-        testbed.world.borrow_mut().cluster.isolate(&members);
+        testbed.simulation.borrow_mut().cluster.isolate(&members);
         testbed.run_for(SETTLING_TIME);
         // The list also offers the sectors of a home that never answers again.
         let cause = match testbed.migrate(TARGET) {
@@ -157,7 +160,7 @@ fn a_signer_serves_a_home_that_the_fenced_migration_activates_later() {
     let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
     let migration = testbed.run_migration_until(TARGET, Step::Activate);
     let members = list_members(&testbed, TARGET, 1);
-    let rule = testbed.world.borrow_mut().cluster.hold_messages(move |envelope| {
+    let rule = testbed.simulation.borrow_mut().cluster.hold_messages(move |envelope| {
         members.contains(&envelope.to) && matches!(envelope.message.body, Body::ChangeLifecycle(_))
     });
     testbed.wait_until("home 0 is active", |testbed| testbed.get_lifecycles(TARGET)[0] == Lifecycle::Active);
@@ -172,7 +175,7 @@ fn a_signer_serves_a_home_that_the_fenced_migration_activates_later() {
         spend_all(signer).await
     });
     testbed.wait_until("the home refuses the signer", |_| is_refused.get());
-    testbed.world.borrow_mut().cluster.release(rule);
+    testbed.simulation.borrow_mut().cluster.release(rule);
     let result = testbed.wait_for_result(&result);
     assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 3]);
     assert_eq!(result, Ok(()));
@@ -187,7 +190,7 @@ fn the_loss_of_an_array_in_any_step_is_reported_as_permanent() {
             let mut testbed = start_testbed(1, 1, 0);
             let migration = testbed.run_migration_until(TARGET, step);
             lose_array(&mut testbed, volume, array);
-            let description = testbed.world.borrow().volumes[volume].clone();
+            let description = testbed.simulation.borrow().volumes[volume].clone();
             let expected = (description.id, description.layout.get_array_name(array));
             for result in [testbed.wait_for_result(&migration.result), testbed.migrate(TARGET)] {
                 assert!(
@@ -204,7 +207,7 @@ fn a_silent_cache_array_offers_no_sector_to_be_given_up() {
     let mut testbed = start_testbed(1, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Copy);
     let members = list_members(&testbed, SOURCE, 2);
-    testbed.world.borrow_mut().cluster.isolate(&members);
+    testbed.simulation.borrow_mut().cluster.isolate(&members);
     let result = testbed.wait_for_result(&migration.result);
     assert!(matches!(result, Err(MigrationError::Interrupted { .. })), "{result:?}");
 }

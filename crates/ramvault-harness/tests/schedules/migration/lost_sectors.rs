@@ -14,12 +14,12 @@ use crate::script::SETTLING_TIME;
 
 /// Corrupts the fewest cells that make the home copy of `sector` undecodable.
 pub fn corrupt_sector(testbed: &mut Testbed, volume: usize, sector: u64) {
-    let world = &mut *testbed.world.borrow_mut();
-    let location = world.volumes[volume].layout.locate_sector(sector).unwrap();
-    let array = world.arrays[volume][location.home];
-    world.cluster.declare_sector_lost(array, location.index.0);
-    for &member in &world.cluster.get_members(array)[..2] {
-        world.cluster.corrupt(member, location.index.0, CellCorruption::FlipBit(300));
+    let simulation = &mut *testbed.simulation.borrow_mut();
+    let location = simulation.volumes[volume].layout.locate_sector(sector).unwrap();
+    let array = simulation.arrays[volume][location.home];
+    simulation.cluster.declare_sector_lost(array, location.index.0);
+    for &member in &simulation.cluster.get_members(array)[..2] {
+        simulation.cluster.corrupt(member, location.index.0, CellCorruption::FlipBit(300));
     }
 }
 
@@ -120,9 +120,9 @@ fn an_online_migration_gives_up_no_sector_of_a_silent_home() {
     let members = list_members(
         &testbed,
         SOURCE,
-        1 - testbed.world.borrow().volumes[SOURCE].layout.locate_sector(0).unwrap().home,
+        1 - testbed.simulation.borrow().volumes[SOURCE].layout.locate_sector(0).unwrap().home,
     );
-    testbed.world.borrow_mut().cluster.isolate(&members);
+    testbed.simulation.borrow_mut().cluster.isolate(&members);
     let result = migrate_in_mode(&mut testbed, true, &Vec::from_iter(0..CAPACITY));
     assert!(matches!(result, Err(MigrationError::UnreadableSectors { .. })), "{result:?}");
 }
@@ -132,9 +132,9 @@ fn a_home_that_returns_after_it_was_given_up_is_copied_with_its_unwritten_sector
     let mut testbed = start_testbed(1, 1, 0);
     write_back(&mut testbed);
     let (members, sectors) = (list_members(&testbed, SOURCE, 0), list_home_sectors(&testbed, SOURCE, 0));
-    let rule = testbed.world.borrow_mut().cluster.isolate(&members);
+    let rule = testbed.simulation.borrow_mut().cluster.isolate(&members);
     crash_before_retirement(&mut testbed, &sectors);
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    testbed.simulation.borrow_mut().cluster.remove_rule(rule);
     testbed.run_for(SETTLING_TIME);
     assert_eq!(testbed.migrate(TARGET).unwrap().copied_count, sectors.len() as u64);
     testbed.assert_migrated(TARGET);

@@ -10,13 +10,13 @@ mod replacement;
 mod restore;
 mod retirement;
 mod signer;
+mod simulation;
 mod testbed;
-mod world;
 
 use ramvault_harness::simulator::ClusterConfig;
 
+use self::simulation::VolumeShape;
 use self::testbed::{CAPACITY, Testbed};
-use self::world::VolumeShape;
 
 const TARGET: usize = 1;
 const OTHER_TARGET: usize = 2;

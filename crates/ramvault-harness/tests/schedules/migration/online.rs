@@ -18,8 +18,8 @@ use ramvault_protocol::volume::{
 use super::lost_home::{list_home_sectors, lose_array};
 use super::refusals::{list_epochs, list_members, write_back};
 use super::signer::{OnlineSettings, Signer, spend_all};
+use super::simulation::VolumeShape;
 use super::testbed::{CAPACITY, DISCARDED_SECTOR, RunningMigration, SOURCE, Testbed};
-use super::world::VolumeShape;
 use super::{TARGET, interruptions, start_testbed};
 use crate::script::SETTLING_TIME;
 
@@ -97,19 +97,21 @@ pub fn wait_for_step(testbed: &mut Testbed, migration: &RunningMigration<OnlineR
 }
 
 fn list_home_members(testbed: &Testbed, volume: usize, sector: u64) -> Vec<NodeId> {
-    let world = testbed.world.borrow();
-    let home = world.volumes[volume].layout.locate_sector(sector).unwrap().home;
-    world.cluster.get_members(world.arrays[volume][home])
+    let simulation = testbed.simulation.borrow();
+    let home = simulation.volumes[volume].layout.locate_sector(sector).unwrap().home;
+    simulation.cluster.get_members(simulation.arrays[volume][home])
 }
 
 /// Returns once the target has the sector's copy, and the migration sleeps.
 async fn wait_for_copy(signer: &Signer, sector: u64) -> Vec<Vec<u8>> {
     let process = &signer.connection.process;
     let copy_cells = || {
-        let world = &mut *process.world.borrow_mut();
-        let location = world.volumes[TARGET].layout.locate_sector(sector).unwrap();
-        let members = world.cluster.get_members(world.arrays[TARGET][location.home]);
-        Vec::from_iter(members.into_iter().map(|member| world.cluster.copy_cell(member, location.index.0)))
+        let simulation = &mut *process.simulation.borrow_mut();
+        let location = simulation.volumes[TARGET].layout.locate_sector(sector).unwrap();
+        let members = simulation.cluster.get_members(simulation.arrays[TARGET][location.home]);
+        Vec::from_iter(
+            members.into_iter().map(|member| simulation.cluster.copy_cell(member, location.index.0)),
+        )
     };
     let initial_cells = copy_cells();
     while copy_cells().iter().zip(&initial_cells).any(|(cell, initial)| cell == initial) {
@@ -186,7 +188,7 @@ fn a_hidden_retirement_stops_the_signer_and_activates_nothing() {
     let migration = start_migration(&mut testbed, TARGET);
     wait_for_step(&mut testbed, &migration, Step::Copy);
     let requests = testbed
-        .world
+        .simulation
         .borrow_mut()
         .cluster
         .hold_messages(|envelope| envelope.get_kind() == MessageKind::ChangeLifecycle);
@@ -196,7 +198,7 @@ fn a_hidden_retirement_stops_the_signer_and_activates_nothing() {
         !errors.is_empty() && errors.iter().all(|error| *error == InvalidArgument::UnfinishedCutover.into())
     );
     assert_eq!(interruptions::spend_everywhere(&mut testbed), [true, false]);
-    testbed.world.borrow_mut().cluster.release(requests);
+    testbed.simulation.borrow_mut().cluster.release(requests);
     testbed.run_for(SETTLING_TIME);
     testbed.migrate(TARGET).unwrap();
     testbed.assert_migrated(TARGET);
@@ -208,12 +210,12 @@ fn a_retirement_that_outlasts_one_timeout_is_repeated() {
     let migration = start_migration(&mut testbed, TARGET);
     wait_for_step(&mut testbed, &migration, Step::Retire);
     let requests = testbed
-        .world
+        .simulation
         .borrow_mut()
         .cluster
         .hold_messages(|envelope| envelope.get_kind() == MessageKind::ChangeLifecycle);
     testbed.run_for(Duration::from_secs(7));
-    testbed.world.borrow_mut().cluster.release(requests);
+    testbed.simulation.borrow_mut().cluster.release(requests);
     testbed.wait_for_result(&migration.result).unwrap().0.unwrap();
     testbed.assert_migrated(TARGET);
 }
@@ -223,18 +225,18 @@ fn a_timed_out_write_holds_the_cutover_back_and_is_copied() {
     let mut testbed = start_testbed(1, 1, 0);
     let members = list_home_members(&testbed, SOURCE, DISCARDED_SECTOR);
     let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async move |signer, has_ended| {
-        let (sector, world) = (DISCARDED_SECTOR, &signer.connection.process.world);
+        let (sector, simulation) = (DISCARDED_SECTOR, &signer.connection.process.simulation);
         wait_for_copy(signer, sector).await;
         let previous = signer.connection.read(sector).await.unwrap();
-        let writes = world.borrow_mut().cluster.drop_messages(move |envelope| {
+        let writes = simulation.borrow_mut().cluster.drop_messages(move |envelope| {
             envelope.get_kind() == MessageKind::Write && members.contains(&envelope.to)
         });
         let discard = Operation::Write(SectorWrite { sector, body: None, expected_version: None });
         let result = signer.connection.submit_with_timeout(discard, Some(Duration::from_millis(100))).await;
         assert!(matches!(result, Err(VolumeError::OutcomeUnknown(_))), "{result:?}");
         signer.sleep(Duration::from_secs(3)).await;
-        assert_eq!(world.borrow().get_lifecycles(SOURCE), [Lifecycle::Active; 3]);
-        world.borrow_mut().cluster.remove_rule(writes);
+        assert_eq!(simulation.borrow().get_lifecycles(SOURCE), [Lifecycle::Active; 3]);
+        simulation.borrow_mut().cluster.remove_rule(writes);
         signer.connection.wait_for(|_| has_ended.get().then_some(())).await;
         let result = signer.call(Operation::Read { sector }).await;
         assert!(matches!(result, Ok(Outcome::Read(value)) if value.version > previous.version));
@@ -275,19 +277,19 @@ fn wait_erased_covers_the_copy_in_the_target() {
     let member = list_home_members(&testbed, TARGET, 0)[0];
     let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async move |signer, has_ended| {
         let secret_cells = wait_for_copy(signer, 0).await;
-        let world = &signer.connection.process.world;
-        let partition = world.borrow_mut().cluster.isolate(&[member]);
+        let simulation = &signer.connection.process.simulation;
+        let partition = simulation.borrow_mut().cluster.isolate(&[member]);
         let Ok(Outcome::Written(version)) = signer.connection.discard(0).await else { panic!() };
         let wait_erased = || signer.connection.submit(Operation::WaitErased { sector: 0, version });
         let result = wait_erased().await;
         assert!(matches!(result, Err(VolumeError::Unavailable(_))), "a member has the secret: {result:?}");
-        world.borrow_mut().cluster.remove_rule(partition);
+        simulation.borrow_mut().cluster.remove_rule(partition);
         assert_eq!(wait_erased().await, Ok(Outcome::Erased));
         assert!(!has_ended.get());
-        let world = &mut *world.borrow_mut();
-        let index = world.volumes[TARGET].layout.locate_sector(0).unwrap().index.0;
-        for member in world.cluster.get_members(world.arrays[TARGET][0]) {
-            assert!(!secret_cells.contains(&world.cluster.copy_cell(member, index)));
+        let simulation = &mut *simulation.borrow_mut();
+        let index = simulation.volumes[TARGET].layout.locate_sector(0).unwrap().index.0;
+        for member in simulation.cluster.get_members(simulation.arrays[TARGET][0]) {
+            assert!(!secret_cells.contains(&simulation.cluster.copy_cell(member, index)));
         }
         Vec::new()
     });
@@ -338,7 +340,7 @@ fn wait_erased_covers_an_earlier_attempts_copy_from_the_start() {
     let earlier = testbed.run_migration_until(TARGET, Step::Verify);
     testbed.kill(earlier.process);
     let member = list_home_members(&testbed, TARGET, 0)[0];
-    testbed.world.borrow_mut().cluster.isolate(&[member]);
+    testbed.simulation.borrow_mut().cluster.isolate(&[member]);
     let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async |signer, _| {
         signer.connection.discard(0).await.unwrap();
         let result = signer.connection.wait_erased(0).await;
@@ -371,13 +373,13 @@ fn wait_erased_outlasts_a_timeout_of_the_target() {
     let member = list_home_members(&testbed, TARGET, 0)[0];
     let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async move |signer, _| {
         wait_for_copy(signer, 0).await;
-        let world = &signer.connection.process.world;
-        let partition = world.borrow_mut().cluster.isolate(&[member]);
+        let simulation = &signer.connection.process.simulation;
+        let partition = simulation.borrow_mut().cluster.isolate(&[member]);
         let Ok(Outcome::Written(version)) = signer.connection.discard(0).await else { panic!() };
         let operation = Operation::WaitErased { sector: 0, version };
         let erasure = signer.connection.submit_with_timeout(operation, Some(Duration::from_secs(120)));
         signer.sleep(Duration::from_secs(8)).await;
-        world.borrow_mut().cluster.remove_rule(partition);
+        simulation.borrow_mut().cluster.remove_rule(partition);
         Vec::from_iter(erasure.await.err())
     });
     let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
@@ -394,7 +396,7 @@ fn a_home_that_the_target_loses_after_its_copy_leaves_the_source_serving() {
     });
     wait_for_step(&mut testbed, &migration, Step::Verify);
     let members = list_home_members(&testbed, TARGET, 0);
-    members.into_iter().for_each(|member| testbed.world.borrow_mut().cluster.kill(member));
+    members.into_iter().for_each(|member| testbed.simulation.borrow_mut().cluster.kill(member));
     let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
     assert!(matches!(result, Err(MigrationError::Interrupted { step: Step::Verify, .. })), "{result:?}");
     assert_eq!(errors, []);
@@ -404,7 +406,7 @@ fn a_home_that_the_target_loses_after_its_copy_leaves_the_source_serving() {
 fn an_operation_that_outlasts_every_pause_leaves_the_source_serving() {
     let mut testbed = start_testbed(1, 1, 0);
     let member = list_home_members(&testbed, SOURCE, 0)[0];
-    testbed.world.borrow_mut().cluster.isolate(&[member]);
+    testbed.simulation.borrow_mut().cluster.isolate(&[member]);
     let migration = start_with_caller(&mut testbed, SETTINGS, async |signer, has_ended| {
         let mut errors = Vec::new();
         while !has_ended.get() {
@@ -445,7 +447,7 @@ fn an_online_migration_refuses_an_unsuitable_target_and_a_second_call() {
         Ok((Err(MigrationError::TargetTooSmall { expected: CAPACITY, actual: CAPACITY - 1 }), Vec::new()))
     );
 
-    let active_volume = testbed.world.borrow_mut().create_volume(shapes[0], None);
+    let active_volume = testbed.simulation.borrow_mut().create_volume(shapes[0], None);
     let migration = start_migration(&mut testbed, active_volume);
     assert_eq!(
         testbed.wait_for_result(&migration.result),
@@ -465,10 +467,11 @@ fn an_online_migration_lists_the_unreadable_sectors_of_every_batch() {
         let mut testbed = start_testbed(3, 1, 0);
         write_back(&mut testbed);
         // Counted from the home of sector 0, which the migration reads first.
-        let home = (home + testbed.world.borrow().volumes[SOURCE].layout.locate_sector(0).unwrap().home) % 2;
+        let home =
+            (home + testbed.simulation.borrow().volumes[SOURCE].layout.locate_sector(0).unwrap().home) % 2;
         if is_silent {
             let members = list_members(&testbed, SOURCE, home);
-            testbed.world.borrow_mut().cluster.isolate(&members);
+            testbed.simulation.borrow_mut().cluster.isolate(&members);
         } else {
             lose_array(&mut testbed, SOURCE, home);
         }
@@ -500,11 +503,12 @@ fn a_signer_that_has_not_heard_of_its_fencing_does_not_attach_the_target() {
     wait_for_step(&mut testbed, &migration, Step::Probe(Side::Target));
     testbed.pause_during(migration.process, |testbed| {
         testbed.spend_all(SOURCE).unwrap();
-        let world = &mut *testbed.world.borrow_mut();
-        let members =
-            Vec::from_iter(world.arrays[SOURCE].iter().flat_map(|&array| world.cluster.get_members(array)));
-        world.cluster.isolate(&members);
-        world.cluster.take_held(|envelope| envelope.involves_any(&members));
+        let simulation = &mut *testbed.simulation.borrow_mut();
+        let members = Vec::from_iter(
+            simulation.arrays[SOURCE].iter().flat_map(|&array| simulation.cluster.get_members(array)),
+        );
+        simulation.cluster.isolate(&members);
+        simulation.cluster.take_held(|envelope| envelope.involves_any(&members));
     });
     assert!(testbed.wait_for_result(&migration.result).unwrap().0.is_err());
     assert_eq!(list_epochs(&testbed, TARGET), [0; 2], "the target was attached");

@@ -10,8 +10,8 @@ use ramvault_protocol::migration::{MigrationError, Step};
 use super::lost_home::list_home_sectors;
 use super::online;
 use super::replacement::{crash_before_activation, hide_target_array};
+use super::simulation::VolumeShape;
 use super::testbed::{CAPACITY, Testbed};
-use super::world::VolumeShape;
 use super::{TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
 
@@ -19,12 +19,12 @@ use crate::script::SETTLING_TIME;
 fn lose_and_recover_home(testbed: &mut Testbed, volume: usize, home: usize) {
     // Until then, spares could decode the bodies.
     testbed.run_for(Duration::from_millis(500));
-    let array = testbed.world.borrow().arrays[volume][home];
-    let members = testbed.world.borrow().cluster.get_members(array);
-    (0..2).for_each(|slot| _ = testbed.world.borrow_mut().cluster.restart_member(array, slot));
-    testbed.world.borrow_mut().cluster.order_recovery(array, &members[..2]);
+    let array = testbed.simulation.borrow().arrays[volume][home];
+    let members = testbed.simulation.borrow().cluster.get_members(array);
+    (0..2).for_each(|slot| _ = testbed.simulation.borrow_mut().cluster.restart_member(array, slot));
+    testbed.simulation.borrow_mut().cluster.order_recovery(array, &members[..2]);
     testbed.wait_until("the home has recovered", |testbed| {
-        testbed.world.borrow().cluster.get_down_slots(array).is_empty()
+        testbed.simulation.borrow().cluster.get_down_slots(array).is_empty()
     });
 }
 
@@ -47,9 +47,9 @@ fn a_target_that_loses_4_to_6_cache_members_around_the_retirement_serves_every_s
             if is_killed {
                 testbed.kill(process);
             }
-            let array = testbed.world.borrow().arrays[TARGET][1];
+            let array = testbed.simulation.borrow().arrays[TARGET][1];
             (0..loss_count)
-                .for_each(|slot| _ = testbed.world.borrow_mut().cluster.restart_member(array, slot));
+                .for_each(|slot| _ = testbed.simulation.borrow_mut().cluster.restart_member(array, slot));
             match online_migration.filter(|_| !is_killed) {
                 Some(migration) => _ = testbed.wait_for_result(&migration.result).unwrap().0.unwrap(),
                 None => testbed.run_for(SETTLING_TIME),
@@ -97,7 +97,7 @@ fn a_recovered_home_that_missed_the_activation_is_restored_beside_those_that_hav
         testbed.get_lifecycles(TARGET)[1..] == [Lifecycle::Active; 3]
     });
     testbed.kill(migration.process);
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    testbed.simulation.borrow_mut().cluster.remove_rule(rule);
     testbed.run_for(SETTLING_TIME);
     let sector = list_home_sectors(&testbed, TARGET, 0)[0];
     let result = testbed.run_signer(TARGET, async move |signer| Ok(signer.connection.discard(sector).await));

@@ -10,8 +10,8 @@ use ramvault_protocol::{Lifecycle, Message};
 
 use super::lost_sectors::{assert_lost_in_target, corrupt_sector};
 use super::signer::spend_all;
+use super::simulation::VolumeShape;
 use super::testbed::{CAPACITY, SOURCE, Testbed};
-use super::world::VolumeShape;
 use super::{TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
 
@@ -20,13 +20,13 @@ pub const RETIRED_ERROR: VolumeError =
     VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle: RETIRED });
 
 pub(super) fn list_epochs(testbed: &Testbed, volume: usize) -> Vec<u32> {
-    let world = testbed.world.borrow();
-    world.arrays[volume].iter().map(|&array| world.cluster.get_record(array).get_epoch()).collect()
+    let simulation = testbed.simulation.borrow();
+    simulation.arrays[volume].iter().map(|&array| simulation.cluster.get_record(array).get_epoch()).collect()
 }
 
 pub fn list_members(testbed: &Testbed, volume: usize, array: usize) -> Vec<NodeId> {
-    let world = testbed.world.borrow();
-    world.cluster.get_members(world.arrays[volume][array])
+    let simulation = testbed.simulation.borrow();
+    simulation.cluster.get_members(simulation.arrays[volume][array])
 }
 
 #[track_caller]
@@ -47,7 +47,7 @@ fn an_unsuitable_target_is_refused_before_any_signer_is_fenced() {
         2,
         MigrationError::TargetTooSmall { expected: CAPACITY, actual: CAPACITY - 1 },
     );
-    let active_volume = testbed.world.borrow_mut().create_volume(shapes[0], None);
+    let active_volume = testbed.simulation.borrow_mut().create_volume(shapes[0], None);
     assert_refusal(&mut testbed, active_volume, MigrationError::TargetNotImporting);
 }
 
@@ -74,11 +74,11 @@ fn a_retirement_is_permanent_and_survives_the_replacement_of_every_member() {
         Ok(signer.spend(0).await)
     });
     assert_eq!(result, Ok(Err(RETIRED_ERROR)));
-    let arrays = testbed.world.borrow().arrays[SOURCE].clone();
+    let arrays = testbed.simulation.borrow().arrays[SOURCE].clone();
     for (array, slot) in arrays.into_iter().flat_map(|array| (0..5).map(move |slot| (array, slot))) {
-        testbed.world.borrow_mut().cluster.restart_member(array, slot);
+        testbed.simulation.borrow_mut().cluster.restart_member(array, slot);
         testbed.wait_until("the slot refills", |testbed| {
-            testbed.world.borrow().cluster.get_down_slots(array).is_empty()
+            testbed.simulation.borrow().cluster.get_down_slots(array).is_empty()
         });
     }
     assert_eq!(testbed.spend_all(SOURCE), Err(RETIRED_ERROR));
@@ -94,7 +94,7 @@ fn the_owner_of_a_retired_array_cannot_activate_it() {
     let mut testbed = start_testbed(1, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Activate);
     testbed.kill(migration.process);
-    let cluster = &mut testbed.world.borrow_mut().cluster;
+    let cluster = &mut testbed.simulation.borrow_mut().cluster;
     let record = cluster.get_record(0).clone();
     for member in cluster.get_members(0) {
         let request = ChangeLifecycle { lifecycle: Lifecycle::Active, challenge: Some(cluster.get_time()) };
@@ -112,13 +112,13 @@ fn an_attach_that_shares_a_seal_with_a_retirement_cancels_it() {
     let mut testbed = start_testbed(1, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Retire);
     let probes = testbed
-        .world
+        .simulation
         .borrow_mut()
         .cluster
         .hold_messages(|envelope| envelope.get_kind() == MessageKind::Probe);
     let (_, result) = testbed.start_signer(SOURCE, spend_all);
     testbed.run_for(Duration::from_millis(500));
-    testbed.world.borrow_mut().cluster.release(probes);
+    testbed.simulation.borrow_mut().cluster.release(probes);
     assert_eq!(testbed.wait_for_result(&result), Ok(()));
     let result = testbed.wait_for_result(&migration.result);
     assert!(matches!(result, Err(MigrationError::Interrupted { step: Step::Retire, .. })), "{result:?}");
@@ -133,20 +133,28 @@ fn a_member_that_missed_the_activation_does_not_turn_a_signer_away() {
     let migration = testbed.run_migration_until(TARGET, Step::Activate);
     let late_member = list_members(&testbed, TARGET, 1)[4];
     let is_attach = |envelope: &Envelope| envelope.get_kind() == MessageKind::Attach;
-    let attaches = testbed.world.borrow_mut().cluster.hold_messages(is_attach);
+    let attaches = testbed.simulation.borrow_mut().cluster.hold_messages(is_attach);
     let result = testbed.pause_during(migration.process, |testbed| {
         let (_, result) = testbed.start_signer(TARGET, spend_all);
         testbed.wait_until("the signer asks the late member", |testbed| {
-            testbed.world.borrow().cluster.iter_held().any(|held| is_attach(held) && held.to == late_member)
+            testbed
+                .simulation
+                .borrow()
+                .cluster
+                .iter_held()
+                .any(|held| is_attach(held) && held.to == late_member)
         });
-        testbed.world.borrow_mut().cluster.drop_messages(move |envelope| envelope.to == late_member);
+        testbed.simulation.borrow_mut().cluster.drop_messages(move |envelope| envelope.to == late_member);
         result
     });
     testbed.wait_for_result(&migration.result).unwrap();
-    assert_ne!(testbed.world.borrow().cluster.get_status(late_member).record.lifecycle, Lifecycle::Active);
-    testbed.world.borrow_mut().cluster.deliver_held(|envelope| envelope.to == late_member);
+    assert_ne!(
+        testbed.simulation.borrow().cluster.get_status(late_member).record.lifecycle,
+        Lifecycle::Active
+    );
+    testbed.simulation.borrow_mut().cluster.deliver_held(|envelope| envelope.to == late_member);
     testbed.run_for(Duration::from_millis(100));
-    testbed.world.borrow_mut().cluster.release(attaches);
+    testbed.simulation.borrow_mut().cluster.release(attaches);
     assert_eq!(testbed.wait_for_result(&result), Ok(()));
 }
 
@@ -180,10 +188,10 @@ pub fn write_back(testbed: &mut Testbed) {
 fn a_silent_home_is_not_reported_as_corrupt_beside_a_corrupt_sector() {
     let mut testbed = start_testbed(1, 1, 0);
     write_back(&mut testbed);
-    let location = testbed.world.borrow().volumes[SOURCE].layout.locate_sector(0).unwrap();
+    let location = testbed.simulation.borrow().volumes[SOURCE].layout.locate_sector(0).unwrap();
     corrupt_sector(&mut testbed, SOURCE, 0);
     let members = list_members(&testbed, SOURCE, 1 - location.home);
-    testbed.world.borrow_mut().cluster.isolate(&members);
+    testbed.simulation.borrow_mut().cluster.isolate(&members);
     let result = testbed.migrate(TARGET);
     assert!(
         matches!(result, Err(MigrationError::UnreadableSectors { cause: VolumeError::Unavailable(_), .. })),
@@ -197,8 +205,8 @@ fn the_sectors_of_a_lost_home_are_named_and_stop_the_migration_until_they_are_gi
     write_back(&mut testbed);
     list_members(&testbed, SOURCE, 1)
         .into_iter()
-        .for_each(|member| testbed.world.borrow_mut().cluster.kill(member));
-    let layout = testbed.world.borrow().volumes[SOURCE].layout.clone();
+        .for_each(|member| testbed.simulation.borrow_mut().cluster.kill(member));
+    let layout = testbed.simulation.borrow().volumes[SOURCE].layout.clone();
     let sectors: Vec<_> =
         (0..CAPACITY).filter(|&sector| layout.locate_sector(sector).unwrap().home == 1).collect();
     assert_discard_is_explicit(&mut testbed, &sectors);

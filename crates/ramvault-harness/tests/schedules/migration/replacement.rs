@@ -5,8 +5,8 @@ use ramvault_protocol::Lifecycle;
 use ramvault_protocol::migration::{Attachment, MigrationError, Step};
 
 use super::refusals::list_members;
+use super::simulation::VolumeShape;
 use super::testbed::{CAPACITY, SOURCE, Testbed};
-use super::world::VolumeShape;
 use super::{OTHER_TARGET, TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
 
@@ -16,7 +16,7 @@ const THIRD_TARGET: usize = 3;
 fn lose_array_before_retirement(testbed: &mut Testbed, target: usize, array: usize) {
     let migration = testbed.run_migration_until(target, Step::Retire);
     for member in list_members(testbed, target, array) {
-        testbed.world.borrow_mut().cluster.kill(member);
+        testbed.simulation.borrow_mut().cluster.kill(member);
     }
     assert!(testbed.wait_for_result(&migration.result).is_err());
 }
@@ -29,7 +29,7 @@ pub fn crash_before_activation(testbed: &mut Testbed) {
 
 #[track_caller]
 pub fn assert_only_serving_volume(testbed: &mut Testbed, expected: usize) {
-    let volume_count = testbed.world.borrow().volumes.len();
+    let volume_count = testbed.simulation.borrow().volumes.len();
     for volume in 0..volume_count {
         let result = testbed.spend_all(volume);
         assert_eq!(result.is_ok(), volume == expected, "volume {volume}: {result:?}");
@@ -82,7 +82,7 @@ fn a_migration_to_a_replaced_target_is_not_complete() {
 #[test]
 fn an_unrelated_volume_does_not_pass_for_a_failed_target() {
     let mut testbed = start_testbed(1, 2, 0);
-    testbed.world.borrow_mut().volumes[OTHER_TARGET].import_source = None;
+    testbed.simulation.borrow_mut().volumes[OTHER_TARGET].import_source = None;
     testbed.migrate(TARGET).unwrap();
     testbed.failed_targets = vec![OTHER_TARGET];
     let result = testbed.migrate(TARGET);
@@ -98,7 +98,7 @@ fn a_replacement_is_complete_although_a_home_of_the_source_missed_it() {
     let rule = hide_array(&testbed, SOURCE, 0);
     testbed.wait_for_result(&replacement.result).unwrap();
     testbed.run_for(SETTLING_TIME);
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    testbed.simulation.borrow_mut().cluster.remove_rule(rule);
     let lifecycles = testbed.get_lifecycles(SOURCE);
     assert_ne!(lifecycles[0], lifecycles[2]);
     testbed.failed_targets.clear();
@@ -147,10 +147,10 @@ fn a_target_that_activates_during_the_copy_is_not_replaced() {
 #[test]
 fn a_named_target_that_imports_from_another_volume_completes_no_migration() {
     let mut testbed = start_testbed(1, 1, 0);
-    let other_source = testbed.world.borrow().volumes[TARGET].id;
+    let other_source = testbed.simulation.borrow().volumes[TARGET].id;
     let shape = VolumeShape { capacity: CAPACITY, home_count: 1 };
-    let target = testbed.world.borrow_mut().create_volume(shape, Some(other_source));
-    let retired = Lifecycle::Retired { successor: Some(testbed.world.borrow().volumes[target].id) };
+    let target = testbed.simulation.borrow_mut().create_volume(shape, Some(other_source));
+    let retired = Lifecycle::Retired { successor: Some(testbed.simulation.borrow().volumes[target].id) };
     testbed
         .run_signer(SOURCE, async move |signer| signer.connection.change_lifecycle(retired).await)
         .unwrap();
@@ -197,13 +197,13 @@ fn a_replaced_target_whose_home_is_still_importing_is_not_replaced_again() {
     crash_before_activation(&mut testbed);
     let members = list_members(&testbed, TARGET, 0);
     let rule =
-        testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to));
+        testbed.simulation.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to));
     testbed.failed_targets = vec![TARGET];
     testbed.migrate(OTHER_TARGET).unwrap();
     testbed.spend_all(OTHER_TARGET).unwrap();
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    testbed.simulation.borrow_mut().cluster.remove_rule(rule);
     for member in list_members(&testbed, TARGET, 1) {
-        testbed.world.borrow_mut().cluster.kill(member);
+        testbed.simulation.borrow_mut().cluster.kill(member);
     }
     assert!(matches!(testbed.get_lifecycles(TARGET)[0], Lifecycle::Importing { .. }));
     assert!(testbed.migrate(THIRD_TARGET).is_err(), "two copies of the source serve");
@@ -216,7 +216,7 @@ pub fn hide_target_array(testbed: &Testbed, array: usize) -> RuleId {
 
 fn hide_array(testbed: &Testbed, volume: usize, array: usize) -> RuleId {
     let members = list_members(testbed, volume, array);
-    testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to))
+    testbed.simulation.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to))
 }
 
 /// Pauses the first migration ever later in its activation. Meanwhile a replacement runs, from which the host hides
@@ -235,7 +235,9 @@ fn a_paused_migration_and_a_replacement_that_reaches_some_arrays_leave_one_volum
                     Vec::from_iter(hidden_arrays.iter().map(|&array| hide_target_array(testbed, array)));
                 testbed.failed_targets = vec![TARGET];
                 let result = testbed.migrate(OTHER_TARGET);
-                rules.into_iter().for_each(|rule| _ = testbed.world.borrow_mut().cluster.remove_rule(rule));
+                rules
+                    .into_iter()
+                    .for_each(|rule| _ = testbed.simulation.borrow_mut().cluster.remove_rule(rule));
                 result.is_ok()
             });
             let _ = testbed.wait_for_result(&migration.result);

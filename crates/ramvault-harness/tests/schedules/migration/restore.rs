@@ -13,8 +13,8 @@ use ramvault_protocol::volume::{
 use super::lost_home::{list_home_sectors, lose_array};
 use super::lost_sectors::corrupt_sector;
 use super::refusals::write_back;
+use super::simulation::{ProcessId, ResultCell, VolumeShape};
 use super::testbed::{CAPACITY, MigrationResult, SOURCE, SimulatedEnvironment, Testbed, create_migration};
-use super::world::{ProcessId, ResultCell, VolumeShape};
 use super::{TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
 
@@ -50,9 +50,9 @@ fn take_backup(testbed: &mut Testbed) -> Backup {
 }
 
 fn create_restore_target(testbed: &mut Testbed) -> usize {
-    let world = &mut *testbed.world.borrow_mut();
-    let import_source = world.volumes[SOURCE].id.derive_restore_id();
-    world.create_volume(VolumeShape { capacity: CAPACITY + 1, home_count: 2 }, Some(import_source))
+    let simulation = &mut *testbed.simulation.borrow_mut();
+    let import_source = simulation.volumes[SOURCE].id.derive_restore_id();
+    simulation.create_volume(VolumeShape { capacity: CAPACITY + 1, home_count: 2 }, Some(import_source))
 }
 
 fn start_restore(
@@ -61,7 +61,7 @@ fn start_restore(
     backup: &Backup,
 ) -> (ProcessId, ResultCell<MigrationResult>) {
     let Backup { version, items } = backup.clone();
-    let volumes = testbed.world.borrow().volumes.clone();
+    let volumes = testbed.simulation.borrow().volumes.clone();
     let restore = Restore {
         source: volumes[SOURCE].id,
         source_capacity: CAPACITY,
@@ -242,7 +242,7 @@ fn a_migration_takes_from_a_backup_only_what_the_source_has_lost() {
     lose_array(&mut testbed, SOURCE, 0);
     testbed.run_for(SETTLING_TIME);
     let mut migrate = |batch| {
-        let migration = create_migration(&testbed.world.borrow(), TARGET);
+        let migration = create_migration(&testbed.simulation.borrow(), TARGET);
         let (_, result) = testbed.spawn(async move |process| {
             let environment = SimulatedEnvironment { process, target: TARGET, step: Default::default() };
             migration.run_with_backup(&environment, &[], Some(&mut std::iter::once(batch))).await

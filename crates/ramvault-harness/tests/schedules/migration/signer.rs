@@ -12,8 +12,8 @@ use ramvault_protocol::volume::{
     Operation, Outcome, SectorContent, SectorValue, SectorWrite, VolumeError, VolumeStatus, VolumeVersion,
 };
 
+use super::simulation::Connection;
 use super::testbed::{CAPACITY, DISCARDED_SECTOR, SOURCE, SimulatedEnvironment, create_migration};
-use super::world::Connection;
 
 /// What signers were told, by any volume.
 #[derive(Default)]
@@ -62,7 +62,7 @@ impl Signer {
             discarded_sectors: self.discarded_sectors.clone(),
             window: 2 * batch_size,
             lifecycle_attempt_count: 3,
-            ..create_migration(&process.world.borrow(), target)
+            ..create_migration(&process.simulation.borrow(), target)
         };
         let status = self.connection.wait_for(|state| Some(state.get_status().clone())).await;
         let VolumeStatus::Serving { epoch: source_epoch } = status else {

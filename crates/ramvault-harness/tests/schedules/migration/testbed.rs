@@ -17,7 +17,7 @@ use ramvault_protocol::volume::{
 use ramvault_protocol::{Lifecycle, Timestamp};
 
 use super::signer::{Ledger, Signer, spend_all};
-use super::world::{Connection, Executor, Process, ProcessId, ResultCell, VolumeShape, World};
+use super::simulation::{Connection, Executor, Process, ProcessId, ResultCell, Simulation, VolumeShape};
 
 pub const SOURCE: usize = 0;
 pub const CAPACITY: u64 = 8;
@@ -115,10 +115,10 @@ impl Attachment for Connection {
     }
 }
 
-pub fn create_migration(world: &World, target: usize) -> Migration {
+pub fn create_migration(simulation: &Simulation, target: usize) -> Migration {
     Migration {
-        source: world.volumes[SOURCE].clone(),
-        target: world.volumes[target].clone(),
+        source: simulation.volumes[SOURCE].clone(),
+        target: simulation.volumes[target].clone(),
         discarded_sectors: BTreeSet::new(),
         may_fence_signer: true,
         // Below the capacity, so that the window fills.
@@ -148,34 +148,34 @@ impl Testbed {
     }
 
     pub fn get_time(&self) -> Timestamp {
-        self.world.borrow().cluster.get_time()
+        self.simulation.borrow().cluster.get_time()
     }
 
     pub fn get_lifecycles(&self, volume: usize) -> Vec<Lifecycle> {
-        self.world.borrow().get_lifecycles(volume)
+        self.simulation.borrow().get_lifecycles(volume)
     }
 
     /// Also checks that the source names each volume of which a home has ended its import, and that a cache array
     /// ends it only while the source names its volume.
     pub fn run_step(&mut self) {
         self.executor.run_step();
-        let world = self.executor.world.borrow();
+        let simulation = self.executor.simulation.borrow();
         // A restore retires nothing.
-        let restore_id = Some(world.volumes[SOURCE].id.derive_restore_id());
-        let volumes = world.arrays.iter().enumerate();
+        let restore_id = Some(simulation.volumes[SOURCE].id.derive_restore_id());
+        let volumes = simulation.arrays.iter().enumerate();
         for (volume, arrays) in
-            volumes.filter(|&(volume, _)| world.volumes[volume].import_source != restore_id)
+            volumes.filter(|&(volume, _)| simulation.volumes[volume].import_source != restore_id)
         {
             for &array in arrays {
-                if let Lifecycle::Importing { .. } = world.cluster.get_record(array).lifecycle {
+                if let Lifecycle::Importing { .. } = simulation.cluster.get_record(array).lifecycle {
                     self.imported_arrays.insert(array);
                 } else if self.imported_arrays.contains(&array) {
                     // A replacement that does not reach the cache array can follow its activation.
                     if arrays.last() == Some(&array) {
                         self.imported_arrays.remove(&array);
                     }
-                    let id = world.volumes[volume].id;
-                    let lifecycles = world.get_lifecycles(SOURCE);
+                    let id = simulation.volumes[volume].id;
+                    let lifecycles = simulation.get_lifecycles(SOURCE);
                     let retired = Lifecycle::Retired { successor: Some(id) };
                     assert!(lifecycles.last() == Some(&retired), "exclusion: the source is {lifecycles:?}");
                 }
@@ -245,7 +245,7 @@ impl Testbed {
         let migration = Migration {
             discarded_sectors,
             may_fence_signer: self.may_fence_signer,
-            ..create_migration(&self.world.borrow(), target)
+            ..create_migration(&self.simulation.borrow(), target)
         };
         let step = Rc::new(RefCell::new(None));
         let environment_step = step.clone();
@@ -257,7 +257,7 @@ impl Testbed {
                 step: environment_step.clone(),
             };
             let failed_targets = Vec::from_iter(failed_indexes.into_iter().map(|index| FailedTarget {
-                volume: process.world.borrow().volumes[index].clone(),
+                volume: process.simulation.borrow().volumes[index].clone(),
                 environment: create_environment(index),
             }));
             migration.replace_targets(&create_environment(target), &failed_targets).await
@@ -282,7 +282,7 @@ impl Testbed {
     /// Requires that `target` serves every sector as the signers left it, and that the source refuses.
     #[track_caller]
     pub fn assert_migrated(&mut self, target: usize) {
-        let lifecycle = Lifecycle::Retired { successor: Some(self.world.borrow().volumes[target].id) };
+        let lifecycle = Lifecycle::Retired { successor: Some(self.simulation.borrow().volumes[target].id) };
         assert_eq!(self.spend_all(target), Ok(()));
         assert_eq!(self.spend_all(SOURCE), Err(InvalidArgument::InactiveVolume { lifecycle }.into()));
     }

@@ -138,7 +138,7 @@ fn the_label_of_a_rolled_back_write_does_not_replace_that_of_a_lost_sector() {
 #[test]
 fn the_label_of_a_write_that_a_damaged_cell_cannot_take_replaces_the_old_one() {
     let mut script = Script::start_with(|config| config.geometry = Geometry::CACHE);
-    let (writer, member, expected) = (script.writer, script.founders[0], script.get_next_version());
+    let (writer, member, expected) = (script.writer, script.initial_members[0], script.get_next_version());
     script.deliver_late_write_over_damage(member);
     script.copy_messages(move |envelope| envelope.from == member && envelope.to == writer);
     script.submit(writer, ArrayCommand::ReadLabel { token: u64::MAX, sector: SectorIndex(SECTOR) });

@@ -72,7 +72,7 @@ impl Cluster {
             }
         };
         let Some(id) = erased_id else {
-            // Any new generation ends the founders of an interrupted `create`.
+            // Any new generation ends the initial members of an interrupted `create`.
             if has_volume_on_hosts(&status) && !self.is_local_cluster_gone()? {
                 self.retry_on_conflict(|| self.commit_erasure(None))?;
             }

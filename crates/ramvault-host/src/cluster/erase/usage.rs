@@ -90,8 +90,8 @@ impl Usage {
         let start = Instant::now();
         loop {
             let usage = get_usage()?;
-            let Some(obstacle) = usage.find_signer_obstacle(volume) else { return Ok(usage) };
-            ensure!(start.elapsed() < DISCONNECT_TIMEOUT, "{obstacle}; {FORCE_HINT}");
+            let Some(refusal_reason) = usage.find_signer_refusal_reason(volume) else { return Ok(usage) };
+            ensure!(start.elapsed() < DISCONNECT_TIMEOUT, "{refusal_reason}; {FORCE_HINT}");
             std::thread::sleep(POLL_INTERVAL);
         }
     }
@@ -155,7 +155,7 @@ impl Usage {
         )
     }
 
-    fn find_signer_obstacle(&self, volume: &VolumeIdentity) -> Option<&'static str> {
+    fn find_signer_refusal_reason(&self, volume: &VolumeIdentity) -> Option<&'static str> {
         if self.iter_reports().any(|report| report.is_signer_connected) {
             Some("a signer is connected to the volume")
         } else if self.has_unproven_quorum(volume, |_| true) {
@@ -232,7 +232,7 @@ mod tests {
             let status =
                 serde_json::json!({"capacity": 1, "hosts": [], "arrays": vec![array; volume.arrays.len()]});
             Usage::from_status(&serde_json::from_value(status).unwrap())
-                .find_signer_obstacle(&volume)
+                .find_signer_refusal_reason(&volume)
                 .is_none()
         };
         assert!(!is_permitted("unavailable", false), "four blank standbys ruled out a signer");
@@ -253,7 +253,7 @@ mod tests {
             lifecycle: Some(Lifecycle::Active.into()),
             ..MemberReport::default()
         };
-        assert!(create_usage(&[&voter; 13]).find_signer_obstacle(&volume).is_some());
+        assert!(create_usage(&[&voter; 13]).find_signer_refusal_reason(&volume).is_some());
         let blank = MemberReport { state: MemberState::Refilling, is_blank: true, ..voter.clone() };
         let sealed = MemberReport { is_sealed: true, ..voter.clone() };
         let is_permitted = |reports: &[&MemberReport]| {

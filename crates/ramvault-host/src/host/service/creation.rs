@@ -1,4 +1,4 @@
-//! Admits one `create` at a time. A command claims every host before it starts a founder on any.
+//! Admits one `create` at a time. A command claims every host before it starts an initial member on any.
 
 use std::time::Instant;
 
@@ -11,8 +11,8 @@ use crate::control::LEASE_DURATION;
 pub(super) struct Creation {
     /// The id of the last command that claimed the host, and the time of its last renewal.
     claim: Option<(u64, Instant)>,
-    /// The command whose founders wait for a layout with their volume.
-    pub founder_owner: Option<u64>,
+    /// The command whose initial members wait for a layout with their volume.
+    pub initial_member_owner: Option<u64>,
 }
 
 impl Creation {
@@ -32,7 +32,7 @@ impl Creation {
     }
 }
 
-/// The caller of each method holds `change_lock`, except that a renewal must not wait for founders to start.
+/// The caller of each method holds `change_lock`, except that a renewal must not wait for initial members to start.
 impl Service {
     pub(super) fn renew_claim(&self, creation_id: u64) -> bool {
         let mut creation = self.creation.lock();
@@ -40,7 +40,7 @@ impl Service {
         claim.map(|(_, renewal)| *renewal = Instant::now()).is_some()
     }
 
-    /// Every new layout ends the claim, so the command's founders are for the generation after `base_generation`.
+    /// Every new layout ends the claim, so the command's initial members are for the generation after `base_generation`.
     pub(super) fn claim_host(&self, creation_id: u64, base_generation: Option<u64>) -> Result<()> {
         let generation = self.get_layout().map(|layout| layout.generation);
         ensure!(
@@ -50,8 +50,8 @@ impl Service {
         ensure!(generation == base_generation, "another command changed the layout; run this one again");
         let mut creation = self.creation.lock();
         creation.check_claim(None)?;
-        if creation.founder_owner.take().is_some() {
-            self.supervisor.stop_founders();
+        if creation.initial_member_owner.take().is_some() {
+            self.supervisor.stop_initial_members();
         }
         creation.claim = Some((creation_id, Instant::now()));
         Ok(())
@@ -61,15 +61,15 @@ impl Service {
         self.release_memory_claim(creation_id);
         let mut creation = self.creation.lock();
         let is_owner = creation.claim.take_if(|(owner, _)| *owner == creation_id).is_some();
-        if is_owner && creation.founder_owner.take_if(|owner| *owner == creation_id).is_some() {
-            self.supervisor.stop_founders();
+        if is_owner && creation.initial_member_owner.take_if(|owner| *owner == creation_id).is_some() {
+            self.supervisor.stop_initial_members();
         }
     }
 
-    pub(super) fn admit_founders(&self, creation_id: u64) -> Result<()> {
+    pub(super) fn admit_initial_members(&self, creation_id: u64) -> Result<()> {
         let mut creation = self.creation.lock();
         creation.check_claim(Some(creation_id))?;
-        creation.founder_owner = Some(creation_id);
+        creation.initial_member_owner = Some(creation_id);
         Ok(())
     }
 }
@@ -81,7 +81,7 @@ mod tests {
     #[test]
     fn an_expired_claim_admits_others_and_a_replaced_one_fences_its_command() {
         let mut creation =
-            Creation { claim: Some((1, Instant::now() - LEASE_DURATION)), founder_owner: None };
+            Creation { claim: Some((1, Instant::now() - LEASE_DURATION)), initial_member_owner: None };
         assert!(creation.check_claim(None).is_ok() && creation.check_claim(Some(1)).is_ok());
         creation.claim = Some((2, Instant::now() + LEASE_DURATION));
         assert!(creation.check_claim(None).is_err() && creation.check_claim(Some(1)).is_err());

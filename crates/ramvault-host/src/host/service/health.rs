@@ -218,7 +218,7 @@ impl Service {
         let ports = ProbePorts::open((0..count).map(|_| self.supervisor.reserve_free_port()))?;
         let create_probe = |address: &SocketAddr| Probe {
             address: SocketAddr::new(advertised_ip.unwrap_or(address.ip()), address.port()),
-            greeting: Some(ports.greeting),
+            probe_token: Some(ports.probe_token),
         };
         let probes = ports.addresses.iter().map(create_probe).collect();
         open_ports.push((check_id, ports));

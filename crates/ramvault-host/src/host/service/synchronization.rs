@@ -77,7 +77,7 @@ impl Service {
     pub(super) fn withhold_unconfirmed_leaves(&self, layout: &mut Layout) {
         if self.is_layout_unconfirmed.load(Relaxed) {
             let members = layout.arrays.iter_mut().flat_map(|array| &mut array.members);
-            members.for_each(|member| member.leave_margin = Some(u8::MAX));
+            members.for_each(|member| member.leave_margin = Some(ramvault_protocol::UNATTAINABLE_MARGIN));
         }
     }
 
@@ -193,7 +193,7 @@ impl Service {
     }
 
     fn is_awaiting_volume(&self) -> bool {
-        self.is_bootstrapping.load(Relaxed) || self.creation.lock().founder_owner.is_some()
+        self.is_bootstrapping.load(Relaxed) || self.creation.lock().initial_member_owner.is_some()
     }
 
     fn catch_up(&self) {

@@ -146,7 +146,7 @@ impl Enclave {
         if self.send_member_request(state, index, RequestKind::MemberStart(index), request) {
             state.members.entry(index).and_modify(|member| {
                 (member.is_assignment_sent, member.array_id) = (true, Some(array.genesis.compute_id()));
-                member.is_founder = array.genesis.create_first_record().find_slot(key).is_some();
+                member.is_initial_member = array.genesis.create_first_record().find_slot(key).is_some();
                 member.plan.sent_addresses = array.members.iter().map(|peer| Some(peer.address)).collect();
             });
         }

@@ -41,7 +41,7 @@ pub(super) struct MemberState {
     pub plan: AssignmentPlan,
     pub is_assignment_sent: bool,
     pub is_adopted: bool,
-    pub is_founder: bool,
+    pub is_initial_member: bool,
     /// Whether this host process started it beside an incumbent.
     pub is_successor: bool,
     /// It belongs to no slot, and is not restarted.
@@ -326,7 +326,7 @@ impl HostedMember {
             Some((_, status)) => RefillProgress::from_status(status),
             None => Some(RefillProgress::default()),
         };
-        progress.filter(|_| !member.is_founder)
+        progress.filter(|_| !member.is_initial_member)
     }
 
     /// Returns `None` without a status, and once the member has every range.
@@ -382,7 +382,9 @@ impl HostedMember {
         match (refusal, member.key.zip(member.evidence.clone()), &state.exit_cause) {
             (Some(refusal), ..) => Err(anyhow!("the enclave of {id} refused to start: {refusal}")),
             (_, _, Some(cause)) => Err(anyhow!("the enclave of {id} ended during its start: {cause}")),
-            _ if member.is_ending || member.has_ended => Err(anyhow!("the founder of {id} was stopped")),
+            _ if member.is_ending || member.has_ended => {
+                Err(anyhow!("the initial member of {id} was stopped"))
+            }
             (_, None, _) => Err(anyhow!("the enclave of {id} did not report a boot key in time")),
             (_, Some(attestation), _) => Ok(attestation),
         }

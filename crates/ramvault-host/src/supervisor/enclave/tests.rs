@@ -234,7 +234,7 @@ fn an_adopted_enclave_gets_evidence_once_its_build_is_known_and_again_when_that_
 }
 
 #[test]
-fn a_founder_that_is_being_ended_offers_no_key() {
+fn an_initial_member_that_is_being_ended_offers_no_key() {
     let fixture = Fixture::new(EnclaveKind::Shared);
     fixture.enclave.state.lock().certificate = Some(fixture.certificate.clone());
     let member = fixture.enclave.create_member(ID, false);

@@ -74,7 +74,7 @@ impl Prefill {
 }
 
 impl Member {
-    /// Makes a blank enclave a candidate for its slot. It has no effect on a founder.
+    /// Makes a blank enclave a candidate for its slot. It has no effect on an initial member.
     pub fn start_prefill(&mut self, kind: PrefillKind) {
         if self.role != Role::Blank {
             return;

@@ -10,6 +10,9 @@ use crate::{SlotSet, Timestamp};
 /// A host repeats its request every second, and withdraws it by stopping.
 const LEAVE_LIFETIME: Duration = Duration::from_secs(3);
 
+/// No array has this margin, so no voter leaves with it.
+pub const UNATTAINABLE_MARGIN: u8 = u8::MAX;
+
 /// Why a voter has not left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{voter_count} undamaged voters would remain, and the margin requires {required_count}")]
@@ -29,16 +32,21 @@ pub(in crate::member) struct LeaveRequest {
 }
 
 impl Member {
-    /// Asks the member to wipe itself, if the array can then lose `companions` and `margin` more members.
+    /// Asks the member to wipe itself, if the array can then lose `co_leaving_slots` and `margin` more members.
     /// A successor that is ready takes its slot.
-    pub fn request_leave(&mut self, now: Timestamp, margin: u8, companions: SlotSet) {
+    pub fn request_leave(&mut self, now: Timestamp, margin: u8, co_leaving_slots: SlotSet) {
         self.now = now;
         if self.role == Role::Voter {
-            self.add_leave_request(margin, companions, false);
+            self.add_leave_request(margin, co_leaving_slots, false);
         } else if !self.has_promised_swap() {
             // No quorum has counted it. Only the member can know that at the moment of the exit.
             self.retire();
         }
+    }
+
+    /// Ends a member that does not vote. A voter stays, and this request replaces its earlier request to leave.
+    pub fn request_cancellation(&mut self, now: Timestamp) {
+        self.request_leave(now, UNATTAINABLE_MARGIN, SlotSet::default());
     }
 
     /// Asks a voter to leave as soon as a successor is ready, if the array could lose that and `margin` more members.
@@ -49,7 +57,7 @@ impl Member {
         }
     }
 
-    fn add_leave_request(&mut self, margin: u8, companions: SlotSet, needs_successor: bool) {
+    fn add_leave_request(&mut self, margin: u8, co_leaving_slots: SlotSet, needs_successor: bool) {
         // A request that has expired unnoticed must not pass on its tag check.
         if !self.has_current_leave_request() {
             self.tag_check = None;
@@ -57,7 +65,7 @@ impl Member {
         let previous = self.reasons.leave.take();
         self.reasons.leave = Some(LeaveRequest {
             required_count: self.geometry.read_quorum() + usize::from(margin),
-            leaving_slots: companions.union([self.slot].into_iter().collect()),
+            leaving_slots: co_leaving_slots.union([self.slot].into_iter().collect()),
             needs_successor,
             expiry_time: self.now + LEAVE_LIFETIME,
             refusal: previous.as_ref().and_then(|request| request.refusal),

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use ramvault_channel::{FrameKind, Initiator, LocalNode, MAX_QUOTE_BYTES, Preamble, VersionRange};
 use ramvault_protocol::ArrayId;
 
-use super::host_requests::{assign_founder, create_genesis};
+use super::host_requests::{assign_initial_member, create_genesis};
 use super::*;
 
 /// Returns the kind of the frame that answers the `Hello` of `client` for `array_id`.
@@ -27,7 +27,7 @@ fn exchange_hello(enclave: &SharedEnclave, client: &LocalNode, array_id: ArrayId
 #[test]
 fn a_lane_without_a_member_of_the_clients_volume_completes_the_handshake() {
     let mut enclave = SharedEnclave::start(2);
-    assign_founder(&mut enclave);
+    assign_initial_member(&mut enclave);
     let client = LocalNode::client(&TestKeys::generate().credential_key);
     let answers = [0, 1].map(|lane| exchange_hello(&enclave, &client, ArrayId([lane; 32])));
     assert_eq!(answers, [Some(FrameKind::Welcome); 2]);
@@ -36,10 +36,10 @@ fn a_lane_without_a_member_of_the_clients_volume_completes_the_handshake() {
 #[test]
 fn an_oversized_quote_is_refused_and_the_previous_evidence_stays() {
     let mut enclave = SharedEnclave::start(1);
-    let (_, genesis) = assign_founder(&mut enclave);
+    let (_, genesis) = assign_initial_member(&mut enclave);
     // A request's line can hold the first, which exceeds a Noise message.
     for quote_bytes in [65_350, MAX_QUOTE_BYTES + 1] {
-        let mut evidence = KEYS.create_evidence(enclave.list_members().enclave_key, FOUNDER_RELEASE);
+        let mut evidence = KEYS.create_evidence(enclave.list_members().enclave_key, INITIAL_RELEASE);
         evidence.quote.0 = vec![0; quote_bytes];
         let result = enclave.send_request(Request::Attest(evidence));
         // A member that dials would present that evidence.
@@ -52,7 +52,7 @@ fn an_oversized_quote_is_refused_and_the_previous_evidence_stays() {
         assert!(error.contains(&format!("the quote has {quote_bytes} bytes")), "{error}");
     }
     let key = enclave.create_member();
-    let (mut evidence, genesis) = (KEYS.create_evidence(key, FOUNDER_RELEASE), create_genesis(&[key]));
+    let (mut evidence, genesis) = (KEYS.create_evidence(key, INITIAL_RELEASE), create_genesis(&[key]));
     let (measurement, collateral) = (evidence.certificate.measurement, vec![0; MAX_QUOTE_BYTES]);
     evidence.quote = KEYS.platform_key.sign_expiring_quote(measurement, key, u64::MAX, &collateral);
     let result = enclave.assign_member(key, Assignment::new(genesis, Slot(0), evidence, Vec::new()));

@@ -5,8 +5,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
 
-use ramvault_enclave::control::{MAX_ENDED_MEMBERS, MAX_MEMBERS, create_array_socket_prefix};
-use ramvault_protocol::{ArrayId, SlotSet};
+use ramvault_enclave::control::{LeaveCondition, MAX_ENDED_MEMBERS, MAX_MEMBERS, create_array_socket_prefix};
+use ramvault_protocol::ArrayId;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,14 +15,14 @@ use super::*;
 
 const SLOT_COUNT: usize = 5;
 
-/// The founders beyond `keys` run nowhere.
+/// The initial members beyond `keys` run nowhere.
 pub(super) fn create_genesis(keys: &[NodeKey]) -> Genesis {
     let absent_keys = (keys.len()..SLOT_COUNT).map(|_| NodeKey(ramvault_channel::generate_random_bytes()));
-    let founder_keys = Vec::from_iter(keys.iter().copied().chain(absent_keys));
-    KEYS.create_genesis(Geometry::new(4, 1, 32).unwrap(), 64, &founder_keys)
+    let initial_member_keys = Vec::from_iter(keys.iter().copied().chain(absent_keys));
+    KEYS.create_genesis(Geometry::new(4, 1, 32).unwrap(), 64, &initial_member_keys)
 }
 
-pub(super) fn assign_founder(enclave: &mut SharedEnclave) -> (NodeKey, Genesis) {
+pub(super) fn assign_initial_member(enclave: &mut SharedEnclave) -> (NodeKey, Genesis) {
     let key = enclave.create_member();
     let genesis = create_genesis(&[key]);
     enclave.assign_member(key, create_assignment(key, &genesis, 0, &[])).unwrap();
@@ -50,13 +50,15 @@ impl History {
     /// The host attests any key, and lists any keys in a genesis.
     fn try_assignment(&mut self, enclave: &mut SharedEnclave, key: NodeKey, random: &mut ChaCha8Rng) {
         if self.arrays.is_empty() || random.random_bool(0.2) {
-            let founder_keys = BTreeSet::from([key, self.draw_key(random), self.draw_key(random)]);
-            self.arrays.push(create_genesis(&Vec::from_iter(founder_keys)));
+            let initial_member_keys = BTreeSet::from([key, self.draw_key(random), self.draw_key(random)]);
+            self.arrays.push(create_genesis(&Vec::from_iter(initial_member_keys)));
         }
-        let own_array =
-            self.arrays.iter().rfind(|genesis| genesis.founders.iter().any(|founder| founder.key == key));
+        let own_array = self
+            .arrays
+            .iter()
+            .rfind(|genesis| genesis.founders.iter().any(|initial_member| initial_member.key == key));
         let genesis = own_array.filter(|_| random.random_bool(0.5)).or(self.arrays.last()).unwrap();
-        let slot = genesis.founders.iter().position(|founder| founder.key == key);
+        let slot = genesis.founders.iter().position(|initial_member| initial_member.key == key);
         let assignment =
             create_assignment(key, genesis, slot.unwrap_or(random.random_range(0..SLOT_COUNT)), &[]);
         let request = MemberRequest::Assign(Box::new(assignment));
@@ -97,7 +99,7 @@ fn random_host_requests_never_reuse_a_key_or_serve_an_array_twice() {
         let (mut random, mut enclave) =
             (ChaCha8Rng::seed_from_u64(seed), SharedEnclave::start(1 << (seed % 3)));
         // This member keeps the enclave from exiting with its boot member.
-        assign_founder(&mut enclave);
+        assign_initial_member(&mut enclave);
         let list = enclave.list_members();
         let boot_key = enclave.control.get_boot_key(TIMEOUT).unwrap();
         let mut history = History { keys: vec![list.enclave_key, boot_key], ..History::default() };
@@ -117,7 +119,7 @@ fn random_host_requests_never_reuse_a_key_or_serve_an_array_twice() {
                 }
                 14 => {
                     // A member that no record lists retires at once.
-                    let request = MemberRequest::Leave { margin: u8::MAX, companions: SlotSet::default() };
+                    let request = MemberRequest::Leave(LeaveCondition::NotVoter);
                     _ = enclave.send_request(Request::ForMember { key, request });
                 }
                 15 => assert_eq!(enclave.control.get_boot_key(TIMEOUT).unwrap(), boot_key),
@@ -149,11 +151,11 @@ fn random_host_requests_never_reuse_a_key_or_serve_an_array_twice() {
 fn refuses_members_beyond_its_limit_and_lists_all_in_one_line() {
     let mut enclave = SharedEnclave::start(2);
     for _ in 0..=MAX_ENDED_MEMBERS {
-        let (key, _) = assign_founder(&mut enclave);
+        let (key, _) = assign_initial_member(&mut enclave);
         enclave.send_request(Request::EndMember(key)).unwrap();
     }
     wait_until("all have ended", || enclave.list_members().members.is_empty());
-    let keys = Vec::from_iter((0..MAX_MEMBERS).map(|_| assign_founder(&mut enclave).0));
+    let keys = Vec::from_iter((0..MAX_MEMBERS).map(|_| assign_initial_member(&mut enclave).0));
     assert_eq!(enclave.send_request(Request::CreateMember).unwrap_err(), RequestError::TooManyMembers);
     let list = enclave.list_members();
     assert_eq!((list.members.len(), list.ended.len()), (MAX_MEMBERS, MAX_ENDED_MEMBERS));
@@ -188,7 +190,7 @@ fn a_later_host_finds_each_member_hears_of_its_end_and_ends_the_empty_enclave() 
     let mut enclave = SharedEnclave::start(2);
     let name = format!("ramvault-test-adoption/{}", enclave.process.id());
     enclave.send_request(Request::Supervise { socket_name: Some(name.clone()), domain: None }).unwrap();
-    let members = [assign_founder(&mut enclave), assign_founder(&mut enclave)];
+    let members = [assign_initial_member(&mut enclave), assign_initial_member(&mut enclave)];
     let connect_socket =
         |name: &str| UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).unwrap());
     let is_published = |genesis: &Genesis| {
@@ -218,7 +220,7 @@ fn refuses_a_member_whose_array_would_not_accept_the_enclave_or_would_see_two_re
     let mut enclave = SharedEnclave::start(1);
     let key = enclave.create_member();
     let assignment = create_assignment(key, &create_genesis(&[key]), 0, &[]);
-    let evidence = Some(KEYS.create_evidence(key, FOUNDER_RELEASE + 1));
+    let evidence = Some(KEYS.create_evidence(key, INITIAL_RELEASE + 1));
     let result = enclave.assign_member(key, Assignment { evidence, ..assignment.clone() });
     assert!(matches!(result, Err(RequestError::InvalidAssignment { .. })), "{result:?}");
     let genesis = Genesis { platform_key: [1; 32], ..assignment.genesis.clone() };

@@ -55,7 +55,7 @@ fn a_flood_of_requests_for_one_array_does_not_starve_another() {
     let mut group = Group::start(1);
     let keys = group.create_members();
     let genesis = KEYS.create_genesis(Geometry::STANDARD, 64, &keys);
-    group.assign_founders(&genesis);
+    group.assign_initial_members(&genesis);
     let (origin, mut poll, mut events) = (Instant::now(), Poll::new().unwrap(), Events::with_capacity(64));
     let node = Arc::new(LocalNode::client(&KEYS.credential_key));
     let mut transport = Transport::for_client(Arc::new(poll.registry().try_clone().unwrap()), node);
@@ -88,8 +88,9 @@ fn an_array_whose_tables_are_all_garbage_does_not_affect_another() {
     let credential = group.create_volume(1, SECTOR_COUNT);
     let (volume, genesis) = (group.attach_volume(&credential), &credential.homes()[0]);
     write_sectors(&volume, 0..SECTOR_COUNT, 1);
-    let founders = group.enclaves.iter_mut().zip(&genesis.founders);
-    let memories = founders.map(|(enclave, founder)| enclave.open_memory(founder.key, genesis.geometry));
+    let initial_members = group.enclaves.iter_mut().zip(&genesis.founders);
+    let memories = initial_members
+        .map(|(enclave, initial_member)| enclave.open_memory(initial_member.key, genesis.geometry));
     let Some(memories) = memories.collect::<Option<Vec<_>>>() else { return };
     let (mut seed, mut corrupt_count) = (0, 0);
     assert_progress(&mut group, || {

@@ -11,7 +11,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::LazyLock;
 
 use ramvault::{Addresses, ArraySpec, Credential, Options, Volume, VolumeSpec, WriteRouting, block_on};
-use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
+use ramvault_channel::testing::{INITIAL_RELEASE, TestKeys};
 use ramvault_codec::Geometry;
 use ramvault_enclave::control::{
     Assignment, ControlClient, ControlError, EnclaveStatus, EndCause, MemberList, MemberRequest, Request,
@@ -40,7 +40,7 @@ impl SharedEnclave {
         let process = Command::new(ENCLAVE).stdin(stdin).stderr(Stdio::null()).spawn().unwrap();
         let address = control.listen("127.0.0.1:0".parse().unwrap(), TIMEOUT).unwrap();
         let mut enclave = Self { process, control, address };
-        let evidence = KEYS.create_evidence(enclave.list_members().enclave_key, FOUNDER_RELEASE);
+        let evidence = KEYS.create_evidence(enclave.list_members().enclave_key, INITIAL_RELEASE);
         enclave.send_request(Request::Attest(evidence)).unwrap();
         enclave.send_request(Request::SetLaneCount(lane_count)).unwrap();
         enclave
@@ -103,7 +103,7 @@ impl Drop for SharedEnclave {
 /// It relies on the evidence of the enclave's key.
 fn create_assignment(key: NodeKey, genesis: &Genesis, slot: usize, addresses: &[Address]) -> Assignment {
     let (addresses, evidence) =
-        (addresses.iter().cloned().map(Some).collect(), KEYS.create_evidence(key, FOUNDER_RELEASE));
+        (addresses.iter().cloned().map(Some).collect(), KEYS.create_evidence(key, INITIAL_RELEASE));
     Assignment { evidence: None, ..Assignment::new(genesis.clone(), Slot(slot as u8), evidence, addresses) }
 }
 
@@ -129,11 +129,14 @@ impl Group {
         self.enclaves.iter_mut().map(SharedEnclave::create_member).collect()
     }
 
-    fn assign_founders(&mut self, genesis: &Genesis) {
+    fn assign_initial_members(&mut self, genesis: &Genesis) {
         let addresses = self.list_addresses();
-        for (slot, (enclave, founder)) in self.enclaves.iter_mut().zip(&genesis.founders).enumerate() {
+        for (slot, (enclave, initial_member)) in self.enclaves.iter_mut().zip(&genesis.founders).enumerate() {
             enclave
-                .assign_member(founder.key, create_assignment(founder.key, genesis, slot, &addresses))
+                .assign_member(
+                    initial_member.key,
+                    create_assignment(initial_member.key, genesis, slot, &addresses),
+                )
                 .unwrap();
         }
     }
@@ -143,14 +146,14 @@ impl Group {
             let keys = self.create_members().into_iter();
             ArraySpec {
                 geometry,
-                founders: keys.map(|key| (key, KEYS.create_evidence(key, FOUNDER_RELEASE))).collect(),
+                founders: keys.map(|key| (key, KEYS.create_evidence(key, INITIAL_RELEASE))).collect(),
             }
         };
         VolumeSpec {
             capacity,
             platform_key: KEYS.platform_key.get_public_key(),
             release_key: KEYS.release_key.get_public_key(),
-            min_release: FOUNDER_RELEASE,
+            min_release: INITIAL_RELEASE,
             homes: (0..home_count).map(|_| create_spec(Geometry::STANDARD)).collect(),
             cache: create_spec(Geometry::CACHE),
             cache_line_count: 64,
@@ -159,7 +162,7 @@ impl Group {
 
     fn create_volume(&mut self, home_count: usize, capacity: u64) -> Credential {
         let credential = ramvault::create_volume(&self.create_volume_spec(home_count, capacity)).unwrap();
-        iter_arrays(&credential).for_each(|genesis| self.assign_founders(genesis));
+        iter_arrays(&credential).for_each(|genesis| self.assign_initial_members(genesis));
         credential
     }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use aws_lc_rs::agreement::{PrivateKey, X25519};
 use mio::{Events, Poll};
 use ramvault_channel::BootKey;
+use ramvault_enclave::control::LeaveCondition;
 use ramvault_protocol::message::{Body, Fetch};
 use ramvault_protocol::{Destination, Message, SectorIndex, SlotSet, Transmit, Version};
 use ramvault_transport::{EndpointSetup, MemberEndpoint, Transport};
@@ -18,8 +19,9 @@ const SECTOR_COUNT: u32 = 32;
 
 /// Returns every shard of a home, the spares included.
 fn compute_shards(group: &mut Group, genesis: &Genesis) -> Option<Vec<Vec<u8>>> {
-    let founders = group.enclaves.iter_mut().zip(&genesis.founders).take(10);
-    let memories = founders.map(|(enclave, founder)| enclave.open_memory(founder.key, genesis.geometry));
+    let initial_members = group.enclaves.iter_mut().zip(&genesis.founders).take(10);
+    let memories = initial_members
+        .map(|(enclave, initial_member)| enclave.open_memory(initial_member.key, genesis.geometry));
     let memories: Vec<_> = memories.collect::<Option<_>>()?;
     let read_shards = |index| {
         let read = || read_stripe(genesis.geometry, &memories, SectorIndex(index));
@@ -58,7 +60,10 @@ fn a_member_that_ends_leaves_no_shard_in_its_enclave() {
             (enclave.open_memory(key, genesis.geometry).unwrap(), create_searcher(&shards));
         assert!(has_match(&searcher, &dump_memory(enclave, &memory)));
         wait_until("the member stops", || {
-            let request = MemberRequest::Leave { margin: 0, companions: SlotSet::default() };
+            let request = MemberRequest::Leave(LeaveCondition::Margin {
+                margin: 0,
+                co_leaving_slots: SlotSet::default(),
+            });
             let request = if cause == EndCause::Retired {
                 Request::ForMember { key, request }
             } else {
@@ -89,27 +94,27 @@ fn erasure_covers_the_queue_for_a_candidate_that_does_not_read() {
     check_erasure_of_send_queue(false);
 }
 
-/// The peer that stops reading is the founder of slot 12 if `is_founder`, and otherwise a candidate for that slot.
-fn check_erasure_of_send_queue(is_founder: bool) {
+/// The peer that stops reading is the initial member of slot 12 if `is_initial_member`, and otherwise a candidate for that slot.
+fn check_erasure_of_send_queue(is_initial_member: bool) {
     let mut group = Group::start(1);
     let (peer_key, enclave_key) = (BootKey::generate(), BootKey::generate());
     let (mut spec, public_key) =
         (group.create_volume_spec(1, SECTOR_COUNT.into()), peer_key.get_public_key());
-    let peer_evidence = KEYS.create_evidence(public_key, FOUNDER_RELEASE);
-    if is_founder {
+    let peer_evidence = KEYS.create_evidence(public_key, INITIAL_RELEASE);
+    if is_initial_member {
         spec.homes[0].founders[12] = (public_key, peer_evidence);
     }
     let credential = ramvault::create_volume(&spec).unwrap();
-    group.assign_founders(credential.cache().unwrap());
-    let last_enclave = group.enclaves.pop_if(|_| is_founder);
-    group.assign_founders(&credential.homes()[0]);
+    group.assign_initial_members(credential.cache().unwrap());
+    let last_enclave = group.enclaves.pop_if(|_| is_initial_member);
+    group.assign_initial_members(&credential.homes()[0]);
     group.enclaves.extend(last_enclave);
     let (volume, genesis) = (group.attach_volume(&credential), &credential.homes()[0]);
     write_sectors(&volume, 0..SECTOR_COUNT.into(), 1);
     let Some(shards) = compute_shards(&mut group, genesis) else { return };
 
     let (origin, mut poll, mut events) = (Instant::now(), Poll::new().unwrap(), Events::with_capacity(64));
-    let evidence = KEYS.create_evidence(enclave_key.get_public_key(), FOUNDER_RELEASE);
+    let evidence = KEYS.create_evidence(enclave_key.get_public_key(), INITIAL_RELEASE);
     let mut peer = Transport::for_enclave(Arc::new(poll.registry().try_clone().unwrap()), enclave_key.into());
     peer.set_evidence(evidence);
     let advertised_address = group.enclaves[12].address.clone();
@@ -138,7 +143,7 @@ fn check_erasure_of_send_queue(is_founder: bool) {
         send_requests(200);
         group.enclaves[0].get_status(key).transport.counters.dropped_count > 0
     });
-    if is_founder {
+    if is_initial_member {
         let joiner_key = group.start_joiner(genesis, 12);
         wait_until("the joiner votes", || {
             send_requests(1);
@@ -182,7 +187,7 @@ fn a_member_that_ends_leaves_no_secret_key_in_its_enclave() {
     let mut group = Group { enclaves: (0..5).map(|_| SharedEnclave::start(1)).collect() };
     let keys = group.create_members();
     let genesis = KEYS.create_genesis(Geometry::new(4, 1, 32).unwrap(), 8, &keys);
-    group.assign_founders(&genesis);
+    group.assign_initial_members(&genesis);
     let enclave = &mut group.enclaves[0];
     wait_until("the peers connect", || enclave.get_status(keys[0]).peers.connected.iter().count() == 4);
     let Some(memory) = enclave.open_memory(keys[0], genesis.geometry) else { return };

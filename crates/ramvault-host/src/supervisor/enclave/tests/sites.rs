@@ -60,8 +60,8 @@ fn one_port_at_a_time_gets_the_spare_address_and_may_end_its_members() {
         Some(Site::NewEnclave(EnclaveKind::Shared, Listener::Spare(_)))
     ));
     assert!(table.find_site(second).is_none());
-    let has_obstacle =
-        |slot: &SlotState| table.get_pending_leave(slot, &slot.members[0]).unwrap().obstacle.is_some();
-    assert_eq!([first, second].map(has_obstacle), [false, true]);
+    let has_refusal_reason =
+        |slot: &SlotState| table.get_pending_leave(slot, &slot.members[0]).unwrap().refusal_reason.is_some();
+    assert_eq!([first, second].map(has_refusal_reason), [false, true]);
     assert!(!fixtures.into_iter().any(Fixture::was_killed));
 }

@@ -15,12 +15,12 @@ use crate::checker::{Checker, OperationRecord, OperationResult, Request};
 use crate::model::{Connection, ModelArray};
 
 const BODY_BYTES: usize = 8;
-/// The index of the cache array in [`create_world`].
+/// The index of the cache array in [`create_simulation`].
 pub const CACHE: usize = 2;
 pub const SECOND: Duration = Duration::from_secs(1);
 
 pub struct Signer {
-    /// An operation's context is its index in `World::records`.
+    /// An operation's context is its index in `Simulation::records`.
     pub state: VolumeState<usize>,
     pub connections: Vec<Connection>,
     /// It gets no more input, but its commands can still execute.
@@ -39,7 +39,7 @@ pub struct OpenUpdate {
     pub many_inputs: Vec<SectorValue>,
 }
 
-pub struct World {
+pub struct Simulation {
     pub layout: VolumeLayout,
     pub config: VolumeConfig,
     pub now: Duration,
@@ -54,11 +54,11 @@ pub struct World {
 }
 
 /// 64 sectors on homes 0 and 1, with 16 lines.
-pub fn create_world(write_routing: WriteRouting) -> World {
-    World::new(64, 2, 16, VolumeConfig { write_routing, ..VolumeConfig::default() })
+pub fn create_simulation(write_routing: WriteRouting) -> Simulation {
+    Simulation::new(64, 2, 16, VolumeConfig { write_routing, ..VolumeConfig::default() })
 }
 
-impl World {
+impl Simulation {
     pub fn new(capacity: u64, home_count: usize, line_count: u32, config: VolumeConfig) -> Self {
         let layout = VolumeLayout::new(capacity, home_count, line_count, BODY_BYTES, [7; 16]).unwrap();
         let sector_counts = vec![compute_home_sector_count(capacity, home_count).unwrap(); home_count];

@@ -36,7 +36,7 @@ struct Client {
     is_open: bool,
 }
 
-pub struct World {
+pub struct Simulation {
     pub cluster: Cluster,
     pub volumes: Vec<VolumeDescription>,
     /// For each volume, its arrays' indexes in the cluster.
@@ -48,10 +48,10 @@ pub struct World {
     routes: BTreeMap<NodeId, (usize, usize)>,
 }
 
-/// One process's access to the world.
+/// One process's access to the simulation.
 #[derive(Clone)]
 pub struct Process {
-    pub world: Rc<RefCell<World>>,
+    pub simulation: Rc<RefCell<Simulation>>,
     pub id: ProcessId,
 }
 
@@ -62,13 +62,13 @@ pub struct Connection {
 }
 
 pub struct Executor {
-    pub world: Rc<RefCell<World>>,
+    pub simulation: Rc<RefCell<Simulation>>,
     futures: Vec<Option<Pin<Box<dyn Future<Output = ()>>>>>,
     paused_processes: Rc<RefCell<BTreeSet<ProcessId>>>,
     next_tick: Timestamp,
 }
 
-impl World {
+impl Simulation {
     /// Returns its index.
     pub fn create_volume(
         &mut self,
@@ -126,32 +126,33 @@ impl Process {
         volume: usize,
         create_state: impl FnOnce(VolumeLayout, Timestamp) -> VolumeState<ResultSlot>,
     ) -> Connection {
-        let world = &mut *self.world.borrow_mut();
-        let client = world.clients.len();
+        let simulation = &mut *self.simulation.borrow_mut();
+        let client = simulation.clients.len();
         let writers: Vec<_> =
-            world.arrays[volume].iter().map(|&array| world.cluster.start_writer(array)).collect();
+            simulation.arrays[volume].iter().map(|&array| simulation.cluster.start_writer(array)).collect();
         for (array, &writer) in writers.iter().enumerate() {
-            world.routes.insert(writer, (client, array));
-            world.writer_processes.borrow_mut().insert(writer, self.id);
+            simulation.routes.insert(writer, (client, array));
+            simulation.writer_processes.borrow_mut().insert(writer, self.id);
         }
-        let state = create_state(world.volumes[volume].layout.clone(), world.cluster.get_time());
-        world.clients.push(Client { process: self.id, state, writers, is_open: true });
+        let state = create_state(simulation.volumes[volume].layout.clone(), simulation.cluster.get_time());
+        simulation.clients.push(Client { process: self.id, state, writers, is_open: true });
         Connection { process: self.clone(), client }
     }
 
-    pub async fn wait_for<T>(&self, get_value: impl Fn(&World) -> Option<T>) -> T {
-        std::future::poll_fn(|_| get_value(&self.world.borrow()).map_or(Poll::Pending, Poll::Ready)).await
+    pub async fn wait_for<T>(&self, get_value: impl Fn(&Simulation) -> Option<T>) -> T {
+        std::future::poll_fn(|_| get_value(&self.simulation.borrow()).map_or(Poll::Pending, Poll::Ready))
+            .await
     }
 
     pub async fn sleep(&self, duration: Duration) {
-        let end = self.world.borrow().cluster.get_time() + duration;
-        self.wait_for(|world| (world.cluster.get_time() >= end).then_some(())).await;
+        let end = self.simulation.borrow().cluster.get_time() + duration;
+        self.wait_for(|simulation| (simulation.cluster.get_time() >= end).then_some(())).await;
     }
 }
 
 impl Connection {
     pub async fn wait_for<T>(&self, get_value: impl Fn(&VolumeState<ResultSlot>) -> Option<T>) -> T {
-        self.process.wait_for(|world| get_value(&world.clients[self.client].state)).await
+        self.process.wait_for(|simulation| get_value(&simulation.clients[self.client].state)).await
     }
 
     pub async fn wait_until_serving(self) -> Result<Self, VolumeError> {
@@ -176,10 +177,10 @@ impl Connection {
         operation: Operation,
         timeout: Option<Duration>,
     ) -> impl Future<Output = Result<Outcome, VolumeError>> + use<> {
-        let (world, slot) = (&mut *self.process.world.borrow_mut(), ResultSlot::default());
-        let now = world.cluster.get_time();
+        let (simulation, slot) = (&mut *self.process.simulation.borrow_mut(), ResultSlot::default());
+        let now = simulation.cluster.get_time();
         let deadline = timeout.map(|timeout| now + timeout);
-        world.clients[self.client].state.submit_with_deadline(now, operation, deadline, slot.clone());
+        simulation.clients[self.client].state.submit_with_deadline(now, operation, deadline, slot.clone());
         std::future::poll_fn(move |_| slot.take().map_or(Poll::Pending, Poll::Ready))
     }
 }
@@ -187,16 +188,19 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         if !std::thread::panicking() {
-            let world = &mut *self.process.world.borrow_mut();
-            world.clients[self.client].is_open = false;
-            world.clients[self.client].writers.iter().for_each(|&writer| world.cluster.kill(writer));
+            let simulation = &mut *self.process.simulation.borrow_mut();
+            simulation.clients[self.client].is_open = false;
+            simulation.clients[self.client]
+                .writers
+                .iter()
+                .for_each(|&writer| simulation.cluster.kill(writer));
         }
     }
 }
 
 impl Executor {
     pub fn new(config: ClusterConfig, shapes: &[VolumeShape]) -> Self {
-        let mut world = World {
+        let mut simulation = Simulation {
             cluster: Cluster::new(ClusterConfig { sector_counts: Vec::new(), ..config }),
             volumes: Vec::new(),
             arrays: Vec::new(),
@@ -205,10 +209,10 @@ impl Executor {
             routes: BTreeMap::new(),
         };
         for &shape in shapes {
-            world.create_volume(shape, world.volumes.first().map(|source| source.id));
+            simulation.create_volume(shape, simulation.volumes.first().map(|source| source.id));
         }
         Self {
-            world: Rc::new(RefCell::new(world)),
+            simulation: Rc::new(RefCell::new(simulation)),
             futures: Vec::new(),
             paused_processes: Rc::default(),
             next_tick: Timestamp::ZERO,
@@ -221,7 +225,7 @@ impl Executor {
         run_process: impl AsyncFnOnce(Process) -> T + 'static,
     ) -> (ProcessId, ResultCell<T>) {
         let (id, result) = (self.futures.len(), Rc::new(RefCell::new(None)));
-        let (process, slot) = (Process { world: self.world.clone(), id }, result.clone());
+        let (process, slot) = (Process { simulation: self.simulation.clone(), id }, result.clone());
         self.futures.push(Some(Box::pin(async move {
             let value = run_process(process).await;
             slot.replace(Some(value));
@@ -237,8 +241,8 @@ impl Executor {
 
     /// Holds the messages from and to the process, and stops its timers.
     pub fn pause(&mut self, process: ProcessId) -> RuleId {
-        let owners = self.world.borrow().writer_processes.clone();
-        let rule = self.world.borrow_mut().cluster.hold_messages(move |envelope| {
+        let owners = self.simulation.borrow().writer_processes.clone();
+        let rule = self.simulation.borrow_mut().cluster.hold_messages(move |envelope| {
             [envelope.from, envelope.to].iter().any(|node| owners.borrow().get(node) == Some(&process))
         });
         self.paused_processes.borrow_mut().insert(process);
@@ -249,37 +253,37 @@ impl Executor {
     pub fn resume(&mut self, process: ProcessId, rule: RuleId) {
         self.set_clocks_frozen(process, false);
         self.paused_processes.borrow_mut().remove(&process);
-        self.world.borrow_mut().cluster.release(rule);
+        self.simulation.borrow_mut().cluster.release(rule);
     }
 
     fn set_clocks_frozen(&mut self, process: ProcessId, is_frozen: bool) {
-        let world = &mut *self.world.borrow_mut();
-        for client in world.clients.iter().filter(|client| client.process == process) {
-            client.writers.iter().for_each(|&writer| world.cluster.set_clock_frozen(writer, is_frozen));
+        let simulation = &mut *self.simulation.borrow_mut();
+        for client in simulation.clients.iter().filter(|client| client.process == process) {
+            client.writers.iter().for_each(|&writer| simulation.cluster.set_clock_frozen(writer, is_frozen));
         }
     }
 
     /// Delivers one message or fires one timer, and lets the processes react.
     pub fn run_step(&mut self) {
-        let mut world = self.world.borrow_mut();
-        let is_tick = !world.cluster.run_step(self.next_tick);
-        let now = world.cluster.get_time();
+        let mut simulation = self.simulation.borrow_mut();
+        let is_tick = !simulation.cluster.run_step(self.next_tick);
+        let now = simulation.cluster.get_time();
         let is_running = |process: ProcessId| !self.paused_processes.borrow().contains(&process);
         if is_tick {
             self.next_tick = now + TICK;
             let clients =
-                world.clients.iter_mut().filter(|client| client.is_open && is_running(client.process));
+                simulation.clients.iter_mut().filter(|client| client.is_open && is_running(client.process));
             clients.for_each(|client| client.state.handle_timeout(now));
         }
-        let has_event = world.exchange_messages();
-        drop(world);
+        let has_event = simulation.exchange_messages();
+        drop(simulation);
         if is_tick || has_event {
             for (_, slot) in self.futures.iter_mut().enumerate().filter(|(process, _)| is_running(*process)) {
                 slot.take_if(|future| {
                     future.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready()
                 });
             }
-            self.world.borrow_mut().exchange_messages();
+            self.simulation.borrow_mut().exchange_messages();
         }
     }
 }

@@ -10,13 +10,13 @@ use super::slot::{Intent, SlotState};
 use super::table::SlotTable;
 use super::{HostedMember, Supervisor};
 use crate::SlotId;
-use crate::control::{Founder, FounderEnclave};
+use crate::control::{InitialMember, InitialMemberEnclave};
 
 pub(super) const BOOT_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl SlotTable {
-    /// Ends the founder that an interrupted `create` has left in the slot, which may belong in another enclave now.
-    fn remove_founder(&mut self, id: SlotId) -> Result<()> {
+    /// Ends the initial member that an interrupted `create` has left in the slot, which may belong in another enclave now.
+    fn remove_initial_member(&mut self, id: SlotId) -> Result<()> {
         let mut members = self.slots.get(&id).into_iter().flat_map(|slot| &slot.members);
         ensure!(
             !self.leave_policies.contains_key(&id) && members.all(HostedMember::end_if_unassigned),
@@ -30,7 +30,7 @@ impl SlotTable {
     fn find_open_enclave(&self, advertised_address: SocketAddr) -> Result<SocketAddr> {
         let is_open = |slot: &&SlotState| {
             slot.advertised_address == advertised_address
-                && !slot.is_founder()
+                && !slot.is_initial_member()
                 && slot.get_target_member().is_some_and(|member| member.enclave.is_shared())
         };
         let slot = self.slots.values().find(is_open);
@@ -39,11 +39,11 @@ impl SlotTable {
 }
 
 impl Supervisor {
-    pub(crate) fn start_founders(
+    pub(crate) fn start_initial_members(
         &self,
-        enclaves: &[FounderEnclave],
+        enclaves: &[InitialMemberEnclave],
         certificate: &ReleaseCertificate,
-    ) -> Result<Vec<Founder>> {
+    ) -> Result<Vec<InitialMember>> {
         if self.shared.table.lock().generation.is_none() {
             let mut running = self.shared.monitor.list_enclaves();
             running.retain(|enclave| {
@@ -52,9 +52,9 @@ impl Supervisor {
             let count = running.len();
             ensure!(count == 0, "the host runs {count} enclaves of a volume; `ramvault down` erases them");
         }
-        for FounderEnclave { slots, address, is_shared } in enclaves {
+        for InitialMemberEnclave { slots, address, is_shared } in enclaves {
             let (Some(&first_id), mut table) = (slots.first(), self.shared.table.lock()) else { continue };
-            slots.iter().try_for_each(|&id| table.remove_founder(id))?;
+            slots.iter().try_for_each(|&id| table.remove_initial_member(id))?;
             let (listen_address, advertised_address) = match *address {
                 Some(address) => (table.find_open_enclave(address)?, address),
                 None => {
@@ -72,29 +72,30 @@ impl Supervisor {
         let slots = Vec::from_iter(enclaves.iter().flat_map(|enclave| &enclave.slots).copied());
         self.shared.start_slots_in_parallel(&slots);
         let deadline = Instant::now() + BOOT_TIMEOUT;
-        slots.iter().map(|&id| self.wait_for_founder(id, deadline)).collect()
+        slots.iter().map(|&id| self.wait_for_initial_member(id, deadline)).collect()
     }
 
-    /// Ends the founders of a volume that was never created.
-    pub(crate) fn stop_founders(&self) {
+    /// Ends the initial members of a volume that was never created.
+    pub(crate) fn stop_initial_members(&self) {
         self.change_table(|table| {
-            let founders = table.slots.values_mut().filter(|slot| slot.is_founder());
-            founders.for_each(|slot| slot.intent = Intent::Vacate);
+            let initial_members = table.slots.values_mut().filter(|slot| slot.is_initial_member());
+            initial_members.for_each(|slot| slot.intent = Intent::Vacate);
         });
     }
 
     /// Waits out failed starts, unless they become a crash loop.
-    fn wait_for_founder(&self, id: SlotId, deadline: Instant) -> Result<Founder> {
+    fn wait_for_initial_member(&self, id: SlotId, deadline: Instant) -> Result<InitialMember> {
         let mut table = self.shared.table.lock();
         loop {
             ensure!(table.drain_margins.is_none(), "the host is drained");
-            let slot = table.slots.get(&id).with_context(|| format!("the founder of {id} was stopped"))?;
+            let slot =
+                table.slots.get(&id).with_context(|| format!("the initial member of {id} was stopped"))?;
             // That of an interrupted `create` may not have been wiped yet.
             if let Some(member) = slot.get_target_member().filter(|member| !member.is_ending()) {
                 let (member, address) = (member.clone(), slot.advertised_address);
                 drop(table);
                 let (boot_key, evidence) = member.wait_for_attestation(id, deadline)?;
-                return Ok(Founder { slot: id, address, boot_key, evidence });
+                return Ok(InitialMember { slot: id, address, boot_key, evidence });
             }
             if let Some(cause) = table.get_crash_loop_cause(slot) {
                 bail!("the enclave of {id} does not start: {cause}");
