@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::member::evidence::SwapProof;
-use crate::member::seal::proposal_reasons::FilledCandidate;
+use crate::member::seal::FilledCandidate;
 use crate::member::{Member, PrefillStage};
 use crate::message::{Body, PrefillRequest};
 use crate::{Cap, Destination, DomainId, Identity, NodeKey, Record, Slot, Timestamp, Version};
@@ -104,14 +104,19 @@ impl Candidates {
 
 impl Member {
     /// A sealed member keeps every hold, because a record that it has proposed may list that candidate.
-    pub(in crate::member) fn get_candidate_deadline(&self) -> Option<Timestamp> {
-        self.candidates.iter().map(|candidate| candidate.expiry_time).min().filter(|_| !self.is_sealed())
+    pub(super) fn get_candidate_deadline(&self) -> Option<Timestamp> {
+        self.membership
+            .candidates
+            .iter()
+            .map(|candidate| candidate.expiry_time)
+            .min()
+            .filter(|_| !self.is_sealed())
     }
 
     pub(in crate::member) fn expire_candidates(&mut self) {
         if self.get_candidate_deadline().is_some_and(|deadline| deadline <= self.now) {
-            self.candidates.0.retain(|candidate| self.now < candidate.expiry_time);
-            self.writer.is_ack_pending = true;
+            self.membership.candidates.0.retain(|candidate| self.now < candidate.expiry_time);
+            self.replication.request_ack();
         }
     }
 
@@ -138,15 +143,14 @@ impl Member {
             return self.counters.refused_messages += 1;
         }
         // A candidate with shards sends no `Join`, and its swap needs a read quorum.
-        if has_seen_exit && !self.reasons.exited_slots.contains(slot) {
-            self.reasons.exited_slots.insert(slot);
-            self.add_request();
+        if has_seen_exit {
+            self.add_exited_slot(slot);
         }
         let has_capacity = self.has_domain_capacity(slot, domain);
         self.counters.domain_refusals += u64::from(!has_capacity);
         // A candidate behind `stable` may have erased shards, and exits at the reply.
         if position.is_some_and(|position| position.frontier >= self.sequence.stable()) {
-            self.reasons.add_filled_candidate(
+            self.seal.add_filled_candidate(
                 slot,
                 FilledCandidate { identity: from, domain, stage, last_received: self.now },
             );
@@ -157,7 +161,7 @@ impl Member {
             self.forward_peer_repair_hints(from.key, slot, position.is_some());
         }
         let mut hold = None;
-        if let Some(candidate) = self.candidates.find_mut(from.key) {
+        if let Some(candidate) = self.membership.candidates.find_mut(from.key) {
             let was_ready = candidate.is_ready();
             candidate.domain = domain;
             candidate.stage = stage.max(candidate.stage.min(PrefillStage::Filling));
@@ -165,7 +169,7 @@ impl Member {
             candidate.applied = candidate.applied.max(position.map(|position| position.applied));
             if let Some(applied) = candidate.applied.filter(|&applied| applied > candidate.hold) {
                 (candidate.hold, candidate.hold_time) = (applied, self.now);
-                self.writer.is_ack_pending = true;
+                self.replication.request_ack();
             }
             hold = is_accepted.then_some(candidate.hold);
             if is_accepted && candidate.is_ready() {
@@ -195,7 +199,7 @@ impl Member {
         // A stalled incumbent blocks `stable` anyway, until a swap.
         let timeout = if self.has_spare_pressure() { self.config.status_timeout } else { HOLD_LIFETIME };
         let (mut is_stuck, is_awaited) = (false, self.has_current_leave_request());
-        if let Some(candidate) = self.candidates.find_mut(identity.key) {
+        if let Some(candidate) = self.membership.candidates.find_mut(identity.key) {
             if frontier > candidate.frontier || candidate.hold >= self.sequence.applied() {
                 (candidate.frontier, candidate.progress_time) = (frontier.max(candidate.frontier), self.now);
             }
@@ -203,7 +207,7 @@ impl Member {
             let is_waiting = slot != self.slot && candidate.frontier.is_none();
             if is_waiting && candidate.hold_time + HOLD_LIFETIME <= self.now {
                 candidate.hold = candidate.hold.max(self.sequence.applied());
-                self.writer.is_ack_pending = true;
+                self.replication.request_ack();
             }
             if candidate.hold >= self.sequence.applied() {
                 candidate.hold_time = self.now;
@@ -217,15 +221,15 @@ impl Member {
         let shares_cap = |other: &Candidate| (other.slot == self.slot) == (slot == self.slot);
         let count_rivals =
             |candidates: &Candidates| candidates.iter().filter(|other| shares_cap(other)).count();
-        if is_accepted && count_rivals(&self.candidates) >= self.config.limits.candidates {
-            self.candidates.evict_waiting_candidate(identity.key, frontier.is_some(), shares_cap);
+        if is_accepted && count_rivals(&self.membership.candidates) >= self.config.limits.candidates {
+            self.membership.candidates.evict_waiting_candidate(identity.key, frontier.is_some(), shares_cap);
         }
-        let (expiry_time, count) = (self.now + HOLD_LIFETIME, count_rivals(&self.candidates));
-        match self.candidates.find_mut(identity.key) {
+        let (expiry_time, count) = (self.now + HOLD_LIFETIME, count_rivals(&self.membership.candidates));
+        match self.membership.candidates.find_mut(identity.key) {
             Some(candidate) if is_stuck => candidate.expiry_time = self.now,
             Some(candidate) if is_accepted => candidate.expiry_time = expiry_time,
             None if is_accepted && !Cap::Candidates.mark_if(count >= self.config.limits.candidates) => {
-                self.candidates.0.push(Candidate {
+                self.membership.candidates.0.push(Candidate {
                     identity,
                     slot,
                     domain: None,
@@ -248,7 +252,8 @@ impl Member {
 
     /// The incumbent sends its own cells, and any other voter decodes the range.
     fn handle_candidate_refill(&mut self, key: NodeKey, range: u32, first_needed_range: u32) {
-        let candidate = self.candidates.find_mut(key).filter(|_| range < self.refill_ranges.count());
+        let candidate =
+            self.membership.candidates.find_mut(key).filter(|_| range < self.refill_ranges.count());
         let Some(Candidate { slot, base: Some(base), first_needed_range: first_range, .. }) = candidate
         else {
             return self.counters.refused_messages += 1;
@@ -274,12 +279,35 @@ impl Member {
 
     /// Asks each ready candidate for `slot` to stay until the next record.
     pub(in crate::member) fn request_swap_promise(&mut self, slot: Slot) {
-        let ready = self.candidates.iter().filter(|candidate| candidate.slot == slot && candidate.is_ready());
+        let ready = self
+            .membership
+            .candidates
+            .iter()
+            .filter(|candidate| candidate.slot == slot && candidate.is_ready());
         let requests: Vec<_> =
             ready.map(|candidate| (candidate.identity.key, Some(candidate.hold))).collect();
         for (key, hold) in requests {
             let reply = Body::PrefillReply { progress: self.get_progress(), hold, needs_promise: true };
             self.send(Destination::Node(key), reply);
         }
+    }
+
+    /// Records whether the connected owner may be unable to reach the successor `key`. A handover waits meanwhile.
+    /// Call it after each of the successor's requests, before the next timeout is handled.
+    pub fn set_successor_unreachable(&mut self, key: NodeKey, is_unreachable: bool) {
+        let Some(candidate) =
+            self.membership.candidates.find_mut(key).filter(|other| other.slot == self.slot)
+        else {
+            return;
+        };
+        let was_unreachable = std::mem::replace(&mut candidate.is_unreachable, is_unreachable);
+        if was_unreachable && !is_unreachable && self.has_leave_reason() {
+            self.add_request();
+        }
+    }
+
+    /// Returns whether a successor is ready, and waits because of [`Self::set_successor_unreachable`].
+    pub fn has_unreachable_successor(&self) -> bool {
+        self.membership.candidates.iter().any(|candidate| candidate.is_ready() && candidate.is_unreachable)
     }
 }

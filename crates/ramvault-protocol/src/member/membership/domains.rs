@@ -1,26 +1,24 @@
 //! A member's side of the limit per failure domain: it keeps its own domain in the record, and admits new members.
 
 use crate::member::Member;
-use crate::member::seal::proposal_reasons::ProbeResult;
+use crate::member::seal::ProbeResult;
 use crate::{DomainId, Record, RecordFormat, Slot, SlotDomains, Timestamp};
 
 impl Member {
     /// Sets the failure domain of this enclave's host, also after each new layout. A voter then asks for a record that
     /// lists its name.
     pub fn set_domain(&mut self, now: Timestamp, domain: DomainId) {
-        (self.now, self.domain) = (now, Some(domain));
+        (self.now, self.membership.domain) = (now, Some(domain));
         self.request_domain_update();
     }
 
     /// Call it after the domain or the record has changed.
     pub(super) fn request_domain_update(&mut self) {
-        self.reasons.has_domain_update = self.is_listed()
+        let is_needed = self.is_listed()
             && self.may_list_domains(&self.record)
-            && self.domain.is_some()
-            && !self.record.domains.has_domain(self.slot, self.domain);
-        if self.reasons.has_domain_update {
-            self.add_request();
-        }
+            && self.membership.domain.is_some()
+            && !self.record.domains.has_domain(self.slot, self.membership.domain);
+        self.set_domain_update(is_needed);
     }
 
     /// A member of protocol version 5, of this record or of `next`, would pass `next` on without its domains.
@@ -35,7 +33,7 @@ impl Member {
 
     /// Returns whether the voters refuse this joiner or candidate because of its domain.
     pub(in crate::member) fn is_domain_full(&self) -> bool {
-        !self.is_listed() && !self.has_domain_capacity(self.slot, self.domain)
+        !self.is_listed() && !self.has_domain_capacity(self.slot, self.membership.domain)
     }
 
     /// Gives `slot` of the next `record` to `domain` and returns true, unless that is full. The earlier changes of
@@ -55,7 +53,7 @@ impl Member {
 
     /// A swap is the first change of `record`, so its candidate has been checked against the current record.
     pub(in crate::member) fn set_swapped_domain(&self, record: &mut Record) {
-        for candidate in self.candidates.iter() {
+        for candidate in self.membership.candidates.iter() {
             if let Some(slot) = record.find_slot(candidate.identity.key) {
                 record.domains.set_domain(slot, candidate.domain);
             }

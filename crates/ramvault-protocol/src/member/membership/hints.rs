@@ -128,19 +128,20 @@ impl Member {
     /// repeated while its reply is queued on a slow link only lengthens the queue.
     pub fn set_sending_peers(&mut self, keys: impl Iterator<Item = NodeKey>) {
         let slots: SlotSet = keys.filter_map(|key| self.record.find_slot(key)).collect();
-        for (index, hint) in (0..).zip(&mut self.peers.hints.0) {
+        for (index, hint) in (0..).zip(&mut self.membership.peers.hints.0) {
             hint.is_sending = slots.contains(Slot(index));
         }
     }
 
     /// Decides only whether a retry is postponed.
     pub(in crate::member) fn guess_is_any_sending(&self, slots: SlotSet) -> bool {
-        !self.peers.hints.select_slots(|hint| hint.is_sending).intersection(slots).is_empty()
+        !self.membership.peers.hints.select_slots(|hint| hint.is_sending).intersection(slots).is_empty()
     }
 
     /// Returns the slots that have left a request unanswered for `timeout`.
     fn find_silent_slots(&self, timeout: Duration) -> SlotSet {
-        self.peers
+        self.membership
+            .peers
             .hints
             .select_slots(|hint| hint.awaiting_since.is_some_and(|since| since + timeout <= self.now))
     }
@@ -157,7 +158,8 @@ impl Member {
             probe_id,
             progress: self.get_progress(),
             // Half the timeout, because the proposer may have heard the writer a little earlier.
-            is_writer_silent: self.writer.last_message_time + self.config.orphan_timeout / 2 <= self.now,
+            is_writer_silent: self.replication.last_message_time() + self.config.orphan_timeout / 2
+                <= self.now,
             silent_slots: SlotSet::default(),
             is_damaged: self.reduces_margin(),
         };
@@ -172,19 +174,19 @@ impl Member {
 
     /// Returns the peers that are taken for voters. Members only report it to their host.
     pub(in crate::member) fn list_likely_voters(&self) -> SlotSet {
-        self.peers.hints.select_slots(|hint| hint.is_voter).intersection(self.get_other_slots())
+        self.membership.peers.hints.select_slots(|hint| hint.is_voter).intersection(self.get_other_slots())
     }
 
     /// A joiner cannot tell from its first record which of the earlier joiners have become voters.
     pub(in crate::member) fn ask_unreported_peers(&mut self) {
-        let slots = self.peers.hints.select_slots(|hint| !hint.has_reported);
+        let slots = self.membership.peers.hints.select_slots(|hint| !hint.has_reported);
         let request = Body::Status { progress: self.get_progress(), is_request: true };
         self.send_request(slots.intersection(self.get_other_slots()), &request);
     }
 
     /// Returns the voters that are likely to answer.
     pub(in crate::member) fn guess_responsive_voters(&self) -> Targets {
-        let voters = self.peers.hints.select_slots(|hint| hint.is_voter);
+        let voters = self.membership.peers.hints.select_slots(|hint| hint.is_voter);
         Targets(voters.difference(self.find_silent_slots(self.get_fetch_timeout(0))))
     }
 

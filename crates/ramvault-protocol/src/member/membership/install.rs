@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use crate::backoff::{compute_backoff, is_due};
-use crate::member::replication::sequence::Sequence;
-use crate::member::replication::writes::WriterLink;
+use crate::member::replication::Sequence;
 use crate::member::{Member, Role};
 use crate::message::Body;
 use crate::{Destination, Record, Segment, Slot, SlotSet, Timestamp};
 
 /// Repeats a blank enclave's `Join`, or a listed member's record to the addresses of vacant slots.
 #[derive(Default)]
-pub(in crate::member) struct Announcer {
+pub(super) struct Announcer {
     pub deadline: Option<Timestamp>,
     attempt_count: u32,
 }
@@ -20,13 +19,13 @@ impl Member {
     /// Tells a blank enclave that a member of its slot, which joined in `join_segment` or earlier, may be alive.
     /// Silence then removes that member only with `margin`, as its own leave would need.
     pub fn set_incumbent(&mut self, join_segment: Segment, margin: u8) {
-        self.incumbent = Some((join_segment, margin));
+        self.membership.incumbent = Some((join_segment, margin));
     }
 
     /// Returns true if the slot's occupancy began after the one that `set_incumbent` named.
     pub(in crate::member) fn has_outlived_incumbent(&self) -> bool {
         let join_segment = self.record.slots[self.slot.index()].join_segment;
-        self.incumbent.is_some_and(|(incumbent_segment, _)| incumbent_segment < join_segment)
+        self.membership.incumbent.is_some_and(|(incumbent_segment, _)| incumbent_segment < join_segment)
     }
 
     /// A signer of protocol version 5 drops fields of `record`, so one of its members must send it. They take turns.
@@ -46,21 +45,23 @@ impl Member {
         let old_record = std::mem::replace(&mut self.record, record);
         let (old_slot, new_slot) =
             (old_record.slots[self.slot.index()], self.record.slots[self.slot.index()]);
-        self.peers.install(&old_record, &self.record);
-        self.candidates.install(&old_record, &self.record);
-        self.suspect_shards.install(&old_record, &self.record);
-        self.tag_check.iter_mut().for_each(|check| check.install(&old_record, &self.record));
+        self.membership.peers.install(&old_record, &self.record);
+        self.membership.candidates.install(&old_record, &self.record);
+        self.recovery.install(&old_record, &self.record);
+        self.seal.install(&old_record, &self.record);
         match self.role {
-            Role::Prefilling if new_slot.member == Some(self.identity) && self.refill.is_some() => {
+            Role::Prefilling if new_slot.member == Some(self.identity) && self.recovery.is_filling() => {
                 // No hold vouches for the table after a `Join` or a majority seal, and the member may have missed either.
-                let may_have_joined = self.joined_segment == Some(old_slot.join_segment)
+                let may_have_joined = self.membership.joined_segment == Some(old_slot.join_segment)
                     || new_slot.join_segment <= self.record.majority_segment;
                 let is_swap = self.record.swapped_slot == Some(self.slot) || !may_have_joined;
                 // A successor stops asking the voters, so a request that one of them missed may be minutes old.
-                self.list_other_addresses().iter().for_each(|slot| self.peers.record_answer(slot));
+                self.list_other_addresses()
+                    .iter()
+                    .for_each(|slot| self.membership.peers.hints.record_answer(slot));
                 self.resolve_provisional_entries(&old_record);
                 if is_swap {
-                    (self.role, self.prefill) = (Role::Voter, None);
+                    self.end_prefill(Role::Voter);
                     self.enter_segment(&old_record);
                     self.become_voter();
                 } else {
@@ -69,7 +70,7 @@ impl Member {
                 }
             }
             Role::Blank | Role::Prefilling if new_slot.member == Some(self.identity) => {
-                (self.role, self.prefill) = (Role::Refilling, None);
+                self.end_prefill(Role::Refilling);
                 self.sequence = Sequence::start_at(new_slot.join_start);
                 self.start_refill(new_slot.join_start);
                 self.enter_segment(&old_record);
@@ -95,28 +96,17 @@ impl Member {
         }
         self.counters.rollbacks += self.storage.roll_back();
         self.sequence.truncate_to_commit();
-        let commit = self.sequence.commit();
-        self.repair.undecoded_writes.retain(|&(_, version)| version <= commit);
+        self.recovery.truncate_undecoded_writes(self.sequence.commit());
     }
 
     /// Restarts everything that counts answers, because an answer is valid in one segment only.
     pub(in crate::member) fn enter_segment(&mut self, old_record: &Record) {
         self.counters.installs += 1;
         self.raise_commit(self.record.start);
-        self.writer = WriterLink::new(self.now);
-        self.acceptor = Default::default();
-        self.proposer.enter_segment(self.now, self.may_vacate_slot().then_some(self.slot));
-        self.discard_finished_tag_check();
-        self.reasons.install(self.geometry, &self.record, self.now);
+        self.replication.enter_segment(self.now);
+        self.restart_seal();
         self.request_domain_update();
-        self.catch_up.restart();
-        self.deferred_reads.clear();
-        self.sent_ranges.clear();
-        self.gathers.clear();
-        self.queued_requests.clear();
-        self.restart_refill_requests();
-        self.set_disconnected_slots(SlotSet::default());
-        self.repair.restart(self.now);
+        self.restart_recovery();
         if !self.is_listed() {
             return;
         }
@@ -129,12 +119,10 @@ impl Member {
     }
 
     pub(in crate::member) fn retire(&mut self) {
-        (self.role, self.prefill) = (Role::Retired, None);
-        self.catch_up.restart();
-        self.gathers.clear();
-        self.queued_requests.clear();
+        self.end_prefill(Role::Retired);
+        self.recovery.cancel_requests();
         self.loopback.clear();
-        self.announcer = Announcer::default();
+        self.membership.announcer = Announcer::default();
     }
 
     pub(in crate::member) fn list_other_addresses(&self) -> SlotSet {
@@ -150,22 +138,24 @@ impl Member {
     pub(in crate::member) fn schedule_announcement(&mut self) {
         let has_vacancy = self.record.slots.iter().any(|occupancy| occupancy.member.is_none());
         let is_needed = self.should_join() || (self.is_listed() && has_vacancy);
-        self.announcer = Announcer { deadline: is_needed.then_some(self.now), attempt_count: 0 };
+        self.membership.announcer = Announcer { deadline: is_needed.then_some(self.now), attempt_count: 0 };
     }
 
     pub(in crate::member) fn handle_announcement_timeout(&mut self) {
-        if !is_due(self.announcer.deadline, self.now) {
+        if !is_due(self.membership.announcer.deadline, self.now) {
             return;
         }
-        self.announcer.deadline =
-            Some(self.now + compute_backoff(self.config.retry_timeout, self.announcer.attempt_count));
-        self.announcer.attempt_count = self.announcer.attempt_count.saturating_add(1);
+        self.membership.announcer.deadline = Some(
+            self.now + compute_backoff(self.config.retry_timeout, self.membership.announcer.attempt_count),
+        );
+        self.membership.announcer.attempt_count = self.membership.announcer.attempt_count.saturating_add(1);
         let (own_slot, occupied) = (self.slot, self.record.get_occupied_slots());
         for slot in self.list_other_addresses().iter() {
             if self.should_join() {
                 let replaces = self.record.slots[own_slot.index()].join_segment;
-                self.joined_segment = Some(replaces);
-                let incumbent = self.incumbent.filter(|&(join_segment, _)| replaces <= join_segment);
+                self.membership.joined_segment = Some(replaces);
+                let incumbent =
+                    self.membership.incumbent.filter(|&(join_segment, _)| replaces <= join_segment);
                 let margin = incumbent.map_or(0, |(_, margin)| margin);
                 self.send(Destination::Address(slot), self.create_join(margin));
             } else if !occupied.contains(slot) {

@@ -10,7 +10,7 @@ use crate::member::Member;
 use crate::message::Body;
 use crate::{Destination, NodeKey, Record, Timestamp};
 
-pub(in crate::member) struct Replacement {
+pub(super) struct Replacement {
     /// The newest known record. It gives this member's slot to another.
     record: Arc<Record>,
     /// The members that have sent such a record, at most a blocking quorum.
@@ -27,7 +27,7 @@ impl Member {
         if !is_replaced {
             return self.learn_record(record);
         }
-        let replacement = self.replacement.get_or_insert_with(|| Replacement {
+        let replacement = self.membership.replacement.get_or_insert_with(|| Replacement {
             record: record.clone(),
             informed_keys: Vec::new(),
             deadline: Some(self.now),
@@ -45,12 +45,13 @@ impl Member {
 
     /// Returns the newest record that this member can send, which it may not have installed.
     pub fn get_newest_record(&self) -> &Record {
-        self.replacement.as_ref().map_or(&self.record, |replacement| &replacement.record)
+        self.membership.replacement.as_ref().map_or(&self.record, |replacement| &replacement.record)
     }
 
     /// Sends the record to its members. Each answers the `GetRecord`, which has an older segment.
     pub(in crate::member) fn handle_replacement_timeout(&mut self) {
-        let Some(replacement) = self.replacement.as_mut().filter(|other| is_due(other.deadline, self.now))
+        let Some(replacement) =
+            self.membership.replacement.as_mut().filter(|other| is_due(other.deadline, self.now))
         else {
             return;
         };

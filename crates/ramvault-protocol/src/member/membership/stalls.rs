@@ -15,12 +15,13 @@ struct Lag {
 }
 
 #[derive(Default)]
-pub(in crate::member) struct Lags(BTreeMap<Slot, Lag>);
+pub(super) struct Lags(BTreeMap<Slot, Lag>);
 
 impl Member {
     /// Goes by `last`, because a healthy member that holds for a candidate reports a low `applied` too.
     pub(super) fn track_lag(&mut self, slot: Slot, last: Version) {
-        let (lags, join_segment) = (&mut self.peers.lags.0, self.record.slots[slot.index()].join_segment);
+        let (lags, join_segment) =
+            (&mut self.membership.peers.lags.0, self.record.slots[slot.index()].join_segment);
         match lags.get_mut(&slot) {
             _ if last >= self.sequence.commit() => _ = lags.remove(&slot),
             Some(lag) if (lag.join_segment, lag.last) == (join_segment, last) => {
@@ -35,7 +36,7 @@ impl Member {
         let join_segment = self.record.slots[slot.index()].join_segment;
         let is_current = |lag: &&Lag| lag.join_segment == join_segment && self.sequence.stable() <= lag.last;
         self.guess_is_silent(slot)
-            || self.peers.lags.0.get(&slot).filter(is_current).is_some_and(|lag| lag.is_confirmed)
+            || self.membership.peers.lags.0.get(&slot).filter(is_current).is_some_and(|lag| lag.is_confirmed)
     }
 
     /// Empty while nothing waits for `stable`, because the guesses are then not renewed.

@@ -18,31 +18,33 @@ impl Member {
         if !(self.is_voter() && reads_cells(&body)) {
             return self.handle_enclave_message(from, body);
         }
-        if Cap::QueuedRequests.mark_if(self.queued_requests.len() >= self.config.limits.queued_requests) {
+        if Cap::QueuedRequests
+            .mark_if(self.recovery.queued_requests.len() >= self.config.limits.queued_requests)
+        {
             self.handle_queued_request();
         }
-        self.queued_requests.push_back((from, body));
+        self.recovery.queued_requests.push_back((from, body));
     }
 
     fn handle_queued_request(&mut self) {
-        if let Some((from, body)) = self.queued_requests.pop_front() {
+        if let Some((from, body)) = self.recovery.queued_requests.pop_front() {
             self.handle_enclave_message(from, body);
         }
     }
 
-    pub(in crate::member) fn has_background_work(&self) -> bool {
-        !self.queued_requests.is_empty()
+    pub(super) fn has_background_work(&self) -> bool {
+        !self.recovery.queued_requests.is_empty()
             || self.find_decoding_gather().is_some()
-            || self.scrub.has_unchecked_range()
+            || self.recovery.scrub.has_unchecked_range()
     }
 
     /// A decode goes first, because it frees the replies of its gather, and only a request can start another.
-    pub(in crate::member) fn run_background_step(&mut self) {
+    pub(super) fn run_background_step(&mut self) {
         if let Some(task_index) = self.find_decoding_gather() {
             self.continue_decode(task_index);
-        } else if !self.queued_requests.is_empty() {
+        } else if !self.recovery.queued_requests.is_empty() {
             self.handle_queued_request();
-        } else if self.scrub.has_unchecked_range() {
+        } else if self.recovery.scrub.has_unchecked_range() {
             self.check_local_tags();
         }
     }

@@ -9,7 +9,7 @@ use crate::gather::{Resolution, choose_header, decode_version, encode_resolution
 use crate::log_position::LogPosition;
 use crate::member::Member;
 use crate::member::evidence::{DamageProof, ExhaustionProof, OmissionProof};
-use crate::member::membership::hints::Targets;
+use crate::member::membership::Targets;
 use crate::message::Body;
 use crate::writer::DEFAULT_TAIL_LIMIT;
 use crate::{Cap, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
@@ -95,7 +95,7 @@ impl Need {
 }
 
 #[derive(Default)]
-pub(in crate::member) struct CatchUp {
+pub(super) struct CatchUp {
     deadline: Option<Timestamp>,
     /// The start of the range that the deadline and the request refer to.
     after: Version,
@@ -146,12 +146,12 @@ impl CatchUp {
 impl Member {
     fn find_need(&self) -> Option<Need> {
         let frontier = self.sequence.frontier();
-        let level_start = self.acceptor.level_request.map(|request| request.start).unwrap_or_default();
+        let level_start = self.seal.level_request().map(|request| request.start).unwrap_or_default();
         let required = self.sequence.commit().max(level_start);
         let gap_end = self.sequence.find_gap_end().unwrap_or(required);
         let gap =
             (gap_end > frontier).then_some(Need { after: frontier, until: gap_end, is_for_spares: false });
-        let until = self.catch_up.spares_needed_through.max(level_start).min(frontier);
+        let until = self.recovery.catch_up.spares_needed_through.max(level_start).min(frontier);
         let first_unprotected =
             self.sequence.find_first_unprotected().into_iter().chain(self.iter_forced_versions());
         let first_unprotected = first_unprotected.min().filter(|&version| version <= until);
@@ -164,16 +164,20 @@ impl Member {
     /// The writer gets the first chance to close a gap, because catch-up moves six times the bytes.
     fn find_start_time(&self, need: Need) -> Timestamp {
         // A sealed member stores no entry, and every commit waits for the level.
-        if self.acceptor.level_request.is_some() {
+        if self.seal.level_request().is_some() {
             return self.now;
         }
         // A promise causes a seal, which restarts this delay.
-        let is_urgent =
-            need.exceeds_writer_tail() || self.has_promised_swap() || !self.catch_up.suppliers.is_empty();
+        let is_urgent = need.exceeds_writer_tail()
+            || self.has_promised_swap()
+            || !self.recovery.catch_up.suppliers.is_empty();
         let start_time = self.now + if is_urgent { Duration::ZERO } else { self.config.retry_timeout };
         // Only peers have reported the missing entries, which may still be queued on a slow link.
-        if self.writer.may_deliver_after(self.sequence.frontier()) && self.sequence.find_gap_end().is_none() {
-            start_time.max(self.writer.last_message_time + self.config.retry_timeout * WRITER_DELAY_FACTOR)
+        if self.replication.may_deliver_after(self.sequence.frontier())
+            && self.sequence.find_gap_end().is_none()
+        {
+            start_time
+                .max(self.replication.last_message_time() + self.config.retry_timeout * WRITER_DELAY_FACTOR)
         } else {
             start_time
         }
@@ -183,7 +187,7 @@ impl Member {
         let need = self.find_need();
         let start_time = need.map(|need| self.find_start_time(need));
         let first_unprotected = self.sequence.find_first_unprotected();
-        let catch_up = &mut self.catch_up;
+        let catch_up = &mut self.recovery.catch_up;
         if need.is_none_or(|need| need.after != catch_up.after) {
             catch_up.after = need.map_or(Version(0), |need| need.after);
             (catch_up.deadline, catch_up.request, catch_up.attempt_count) = (None, None, 0);
@@ -207,25 +211,27 @@ impl Member {
     /// Asks at once, for a seal or for the next part of a long gap.
     pub(in crate::member) fn expedite_catch_up(&mut self) {
         self.schedule_catch_up();
-        if self.catch_up.request.is_none() {
+        if self.recovery.catch_up.request.is_none() {
             self.request_log_range();
         }
     }
 
     /// A read or a seal waits for this member, and calls could time out during a backoff that an outage has left.
     pub(in crate::member) fn shorten_catch_up_backoff(&mut self) {
-        let retry_time = self.now + MAX_LATENCY.max(self.catch_up.latency * 4);
-        self.catch_up.deadline = self.catch_up.deadline.map(|deadline| deadline.min(retry_time));
+        let retry_time = self.now + MAX_LATENCY.max(self.recovery.catch_up.latency * 4);
+        self.recovery.catch_up.deadline =
+            self.recovery.catch_up.deadline.map(|deadline| deadline.min(retry_time));
     }
 
-    pub(in crate::member) fn handle_catch_up_timeout(&mut self) {
-        if self.catch_up.spare_timer.take_if(|(_, deadline)| *deadline <= self.now).is_some() {
-            self.catch_up.spares_needed_through = self.sequence.frontier();
+    pub(super) fn handle_catch_up_timeout(&mut self) {
+        if self.recovery.catch_up.spare_timer.take_if(|(_, deadline)| *deadline <= self.now).is_some() {
+            self.recovery.catch_up.spares_needed_through = self.sequence.frontier();
             self.expedite_catch_up();
         }
-        if is_due(self.catch_up.deadline, self.now) && !self.store_decodable_prefix() {
-            if self.catch_up.request.is_some() && self.now < self.catch_up.retry_hold_until {
-                self.catch_up.deadline = Some(self.catch_up.retry_hold_until);
+        if is_due(self.recovery.catch_up.deadline, self.now) && !self.store_decodable_prefix() {
+            if self.recovery.catch_up.request.is_some() && self.now < self.recovery.catch_up.retry_hold_until
+            {
+                self.recovery.catch_up.deadline = Some(self.recovery.catch_up.retry_hold_until);
                 self.probe_unanswered_peers();
             } else {
                 self.request_log_range();
@@ -240,7 +246,7 @@ impl Member {
             return;
         }
         let probe_id = self.create_request_id();
-        let Some(request) = &mut self.catch_up.request else { return };
+        let Some(request) = &mut self.recovery.catch_up.request else { return };
         let unanswered = request.asked.difference(request.get_answered_slots());
         request.probe = Some((probe_id, unanswered));
         self.send_request(unanswered, &Body::Probe { probe_id });
@@ -248,8 +254,10 @@ impl Member {
 
     /// Repeats the open request to `from` if its answer to `probe_id` shows that the request or its reply was lost.
     pub(in crate::member) fn repeat_lost_catch_up(&mut self, from: Slot, probe_id: u64) {
-        let Some(need) = self.find_need().filter(|need| need.after == self.catch_up.after) else { return };
-        let Some(request) = &mut self.catch_up.request else { return };
+        let Some(need) = self.find_need().filter(|need| need.after == self.recovery.catch_up.after) else {
+            return;
+        };
+        let Some(request) = &mut self.recovery.catch_up.request else { return };
         let (request_id, answered) = (request.request_id, request.get_answered_slots());
         if let Some((expected_id, probed_slots)) = &mut request.probe
             && *expected_id == probe_id
@@ -262,15 +270,16 @@ impl Member {
     }
 
     fn get_catch_up_timeout(&self) -> Duration {
-        self.config.retry_timeout.max(self.catch_up.latency * 4)
+        self.config.retry_timeout.max(self.recovery.catch_up.latency * 4)
     }
 
     fn request_log_range(&mut self) {
         let Some(need) = self.find_need() else { return };
         let sources = self.choose_log_sources(need);
         let timeout = self.get_catch_up_timeout();
-        self.catch_up.deadline = Some(self.now + compute_backoff(timeout, self.catch_up.attempt_count));
-        self.catch_up.attempt_count = self.catch_up.attempt_count.saturating_add(1);
+        self.recovery.catch_up.deadline =
+            Some(self.now + compute_backoff(timeout, self.recovery.catch_up.attempt_count));
+        self.recovery.catch_up.attempt_count = self.recovery.catch_up.attempt_count.saturating_add(1);
 
         // A retry keeps the earlier answers, so that a lossy network still assembles a quorum.
         let request_id = self.create_request_id();
@@ -284,7 +293,7 @@ impl Member {
             partial_replies: Vec::new(),
             probe: None,
         };
-        let mut request = self.catch_up.request.take().unwrap_or_else(|| Box::new(new_request));
+        let mut request = self.recovery.catch_up.request.take().unwrap_or_else(|| Box::new(new_request));
         request.probe = None;
         let until = self.choose_request_end(need);
         let body = Body::CatchUp { request_id: request.request_id, after: need.after, until };
@@ -295,7 +304,7 @@ impl Member {
             && self
                 .list_last_sources(need.is_for_spares)
                 .is_some_and(|slots| slots.difference(responders).is_empty());
-        let request = self.catch_up.request.insert(request);
+        let request = self.recovery.catch_up.request.insert(request);
         if refusing_slots.len() >= self.geometry.write_quorum() || is_exhausted {
             request.partial_start_time.get_or_insert(self.now);
             refusing_slots.iter().for_each(|slot| self.request_partial_log(slot));
@@ -311,9 +320,10 @@ impl Member {
 
     /// Returns `None` unless a listed member has a request open for a gap.
     pub(super) fn create_partial_log_request(&self) -> Option<Body> {
-        let request_id = self.catch_up.request.as_ref().filter(|_| self.is_listed())?.request_id;
-        let need =
-            self.find_need().filter(|need| !need.is_for_spares && need.after == self.catch_up.after)?;
+        let request_id = self.recovery.catch_up.request.as_ref().filter(|_| self.is_listed())?.request_id;
+        let need = self
+            .find_need()
+            .filter(|need| !need.is_for_spares && need.after == self.recovery.catch_up.after)?;
         Some(Body::PartialCatchUp { request_id, after: need.after, until: self.choose_request_end(need) })
     }
 
@@ -322,20 +332,20 @@ impl Member {
     fn choose_log_sources(&self, need: Need) -> Targets {
         // Without spares, decoding takes a read quorum, which may have to include this member.
         let all = if need.is_for_spares { self.record.get_occupied_slots() } else { self.get_other_slots() };
-        let Some(request) = &self.catch_up.request else {
+        let Some(request) = &self.recovery.catch_up.request else {
             if need.is_for_spares || self.is_sealed() {
                 return all.into();
             }
             // After an outage the hints may name dead peers, and each of those would cost a timeout.
-            let suppliers = self.catch_up.suppliers;
-            if suppliers.is_empty() && (need.exceeds_writer_tail() || !self.deferred_reads.is_empty()) {
+            let suppliers = self.recovery.catch_up.suppliers;
+            if suppliers.is_empty() && (need.exceeds_writer_tail() || self.replication.has_deferred_read()) {
                 return all.into();
             }
             // One peer more than decoding needs hides a slow one. If they lack spares, the rest are asked next.
             let count = self.geometry.decode_quorum() + 1;
             let voters = self.guess_responsive_voters().intersection(all);
             let holders = if suppliers.is_empty() {
-                self.peers.hints.guess_holders(need.after)
+                self.membership.hints().guess_holders(need.after)
             } else {
                 suppliers.into()
             };
@@ -345,7 +355,7 @@ impl Member {
             (all.difference(request.asked), all.difference(request.get_answered_slots()));
         if !unasked.is_empty() {
             unasked.into()
-        } else if !unanswered.is_empty() && self.catch_up.attempt_count < UNDECODABLE_ATTEMPTS {
+        } else if !unanswered.is_empty() && self.recovery.catch_up.attempt_count < UNDECODABLE_ATTEMPTS {
             unanswered.into()
         } else {
             all.into()
@@ -370,7 +380,7 @@ impl Member {
         until: Version,
     ) -> Body {
         let mut through = until.min(self.sequence.last());
-        if self.repair.has_unknown_version_after(after) {
+        if self.recovery.repair.has_unknown_version_after(after) {
             through = after;
         }
         let (through, shards) = self.read_log(after, through);
@@ -402,8 +412,8 @@ impl Member {
 
     /// A request for spares does not hold `applied` back, so its replies must not keep what a write erases.
     pub(in crate::member) fn supersede_catch_up_shards(&mut self, sector: SectorIndex, version: Version) {
-        let is_for_spares = self.catch_up.after < self.sequence.frontier();
-        let Some(request) = self.catch_up.request.as_mut().filter(|_| is_for_spares) else { return };
+        let is_for_spares = self.recovery.catch_up.after < self.sequence.frontier();
+        let Some(request) = self.recovery.catch_up.request.as_mut().filter(|_| is_for_spares) else { return };
         for reply in request.replies.iter_mut().chain(&mut request.partial_replies) {
             reply.shards.erase_writes(self.geometry, |other, older| other == sector && older < version);
         }
@@ -413,19 +423,20 @@ impl Member {
     /// have that write. The second test does not depend on the cell, which the host can damage.
     fn is_obsolete_write(&self, sector: SectorIndex, version: Version) -> bool {
         self.storage.find_newer_version(sector, version).is_some()
-            || (version <= self.sequence.applied() && self.storage.spares.find(version, sector).is_none())
+            || (version <= self.sequence.applied() && self.storage.spares().find(version, sector).is_none())
     }
 
     pub(in crate::member) fn handle_catch_up_reply(&mut self, request_id: u64, mut reply: Reply) {
-        let was_retry_postponed = self.now < self.catch_up.retry_hold_until;
+        let was_retry_postponed = self.now < self.recovery.catch_up.retry_hold_until;
         // Also for a reply to an earlier request, which is ahead of this one's on the link.
-        if let Some(request) = &self.catch_up.request
+        if let Some(request) = &self.recovery.catch_up.request
             && reply.shards.estimate_encoded_bytes() >= LARGE_REPLY_BYTES
         {
             // A partial request has waited for the previous hold, which would otherwise double with each part.
             let start_time = reply.unknown_through.and(request.partial_start_time).unwrap_or(request.started);
             let hold = self.now.saturating_sub(start_time).saturating_mul(2).min(MAX_RETRY_HOLD);
-            self.catch_up.retry_hold_until = self.catch_up.retry_hold_until.max(self.now + hold);
+            self.recovery.catch_up.retry_hold_until =
+                self.recovery.catch_up.retry_hold_until.max(self.now + hold);
         }
         if !reply.shards.iter_sectors().all(|sector| self.ranges.contains(sector)) {
             return;
@@ -433,13 +444,13 @@ impl Member {
         reply.shards.erase_writes(self.geometry, |sector, version| self.is_obsolete_write(sector, version));
         let two_attempts_timeout = self.get_catch_up_timeout() * 3;
         if let Some(request) =
-            self.catch_up.request.as_mut().filter(|request| request.request_id == request_id)
+            self.recovery.catch_up.request.as_mut().filter(|request| request.request_id == request_id)
         {
             let latency = self.now.saturating_sub(request.started);
             // A third attempt that is overdue shows a pause of this member, which says nothing about the path.
             let was_paused = latency > two_attempts_timeout && !was_retry_postponed;
-            if request.replies.is_empty() && self.catch_up.attempt_count <= 2 && !was_paused {
-                self.catch_up.latency = latency.min(MAX_LATENCY);
+            if request.replies.is_empty() && self.recovery.catch_up.attempt_count <= 2 && !was_paused {
+                self.recovery.catch_up.latency = latency.min(MAX_LATENCY);
             }
             let replies = if reply.unknown_through.is_some() {
                 &mut request.partial_replies
@@ -448,10 +459,13 @@ impl Member {
             };
             replies.retain(|earlier| earlier.from != reply.from);
             replies.push(reply);
-            let is_first_round_complete = self.catch_up.attempt_count == 1
+            let is_first_round_complete = self.recovery.catch_up.attempt_count == 1
                 && request.asked.len() < self.record.get_occupied_slots().len() - 1
                 && request.asked == request.get_answered_slots();
-            if !self.store_decodable_prefix() && is_first_round_complete && self.catch_up.request.is_some() {
+            if !self.store_decodable_prefix()
+                && is_first_round_complete
+                && self.recovery.catch_up.request.is_some()
+            {
                 self.request_log_range();
             }
         }
@@ -459,7 +473,7 @@ impl Member {
 
     pub(in crate::member) fn handle_catch_up_declined(&mut self, from: Slot, request_id: u64) {
         if let Some(request) =
-            self.catch_up.request.as_mut().filter(|request| request.request_id == request_id)
+            self.recovery.catch_up.request.as_mut().filter(|request| request.request_id == request_id)
         {
             request.declined.insert(from);
             self.store_decodable_prefix();
@@ -468,7 +482,7 @@ impl Member {
 
     /// Returns the promisers during a majority seal, and all members while no read quorum votes after one.
     fn list_last_sources(&self, is_for_spares: bool) -> Option<SlotSet> {
-        let promisers = self.acceptor.level_request.and_then(|level| level.majority);
+        let promisers = self.seal.level_request().and_then(|level| level.majority);
         let sources = promisers.or(self.awaits_read_quorum().then(|| self.record.get_occupied_slots()))?;
         // This member has no shard of a gap.
         Some(if is_for_spares { sources } else { sources.intersection(self.get_other_slots()) })
@@ -478,15 +492,15 @@ impl Member {
     fn store_decodable_prefix(&mut self) -> bool {
         // The progress that came with a reply may have changed what is needed.
         self.schedule_catch_up();
-        let Some(request) = self.catch_up.request.take() else { return false };
+        let Some(request) = self.recovery.catch_up.request.take() else { return false };
         let frontier = self.sequence.frontier();
-        let is_for_spares = self.catch_up.after < frontier;
+        let is_for_spares = self.recovery.catch_up.after < frontier;
         let mut replies = &request.replies;
-        let (sources, after) = (self.list_last_sources(is_for_spares), self.catch_up.after);
+        let (sources, after) = (self.list_last_sources(is_for_spares), self.recovery.catch_up.after);
         let exhaustion =
             sources.and_then(|slots| ExhaustionProof::find(slots, replies, request.declined, after));
         let mut through = self.store_entries(replies, LogPosition::MAX.last, exhaustion.as_ref());
-        if through <= self.catch_up.after && !is_for_spares {
+        if through <= self.recovery.catch_up.after && !is_for_spares {
             let laggards = replies.iter().filter(|reply| reply.get_held_version(after) <= after);
             let empty_slots = request.declined.union(laggards.map(|reply| reply.from).collect());
             replies = &request.partial_replies;
@@ -494,8 +508,8 @@ impl Member {
                 sources.and_then(|slots| ExhaustionProof::find(slots, replies, empty_slots, after));
             through = self.store_partial_entries(replies, after, exhaustion.as_ref());
         }
-        if through <= self.catch_up.after {
-            self.catch_up.request = Some(request);
+        if through <= self.recovery.catch_up.after {
+            self.recovery.catch_up.request = Some(request);
             return false;
         }
         // A write that no reply lists is skipped too, so the barrier applies whether or not a skip was seen.
@@ -508,12 +522,12 @@ impl Member {
             self.sequence.advance(through, skip_barrier);
         }
         let suppliers = replies.iter().filter(|reply| reply.through >= through);
-        self.catch_up.suppliers = suppliers.map(|reply| reply.from).collect();
-        self.writer.is_ack_pending = true;
+        self.recovery.catch_up.suppliers = suppliers.map(|reply| reply.from).collect();
+        self.replication.request_ack();
         // If the writer is cut off from this member, only the peers can raise `stable`.
         if self.is_listed()
             && !is_for_spares
-            && self.writer.last_message_time + self.config.status_timeout <= self.now
+            && self.replication.last_message_time() + self.config.status_timeout <= self.now
         {
             self.get_other_slots().iter().for_each(|slot| self.send_status(slot));
         }
@@ -528,7 +542,7 @@ impl Member {
         max_version: Version,
         exhaustion: Option<&ExhaustionProof>,
     ) -> Version {
-        let after = self.catch_up.after;
+        let after = self.recovery.catch_up.after;
         let mut ends: Vec<_> = replies.iter().map(|reply| reply.get_held_version(after)).collect();
         ends.sort_unstable();
         let decodable_end = ends.into_iter().nth_back(self.geometry.decode_quorum() - 1);
@@ -565,8 +579,13 @@ impl Member {
                     self.counters.catch_up_skips += 1;
                     continue;
                 }
-                let resolution =
-                    decode_version(self.geometry, &mut self.code, sector, version, answers.iter().copied());
+                let resolution = decode_version(
+                    self.geometry,
+                    &mut self.recovery.code,
+                    sector,
+                    version,
+                    answers.iter().copied(),
+                );
                 // A verified answer may lack the header, as in protocol version 5. Only a write that does not decode
                 // then needs one so much that a damaged cell's will do.
                 let is_verified_only = !matches!(resolution, Resolution::Undecodable(_))
@@ -577,7 +596,7 @@ impl Member {
                     .or_else(|| choose_header(answers.iter().copied()).filter(|_| !is_verified_only));
                 if matches!(resolution, Resolution::Undecodable(_)) {
                     let proof = DamageProof::find(self.geometry, self.slot, replies, after, version)
-                        .filter(|_| self.catch_up.count_attempts() >= UNDECODABLE_ATTEMPTS)
+                        .filter(|_| self.recovery.catch_up.count_attempts() >= UNDECODABLE_ATTEMPTS)
                         .or(exhaustion
                             .filter(|_| header.is_some() || self.may_lose_headerless_write(version))
                             .and_then(|proof| proof.prove_damage(version)));
@@ -587,7 +606,7 @@ impl Member {
                 }
                 encode_resolution(
                     self.geometry,
-                    &self.code,
+                    &self.recovery.code,
                     (self.slot, Version(0)),
                     (sector, &resolution),
                     header,

@@ -1,4 +1,4 @@
-//! Serves the table to the owner and to peers, and runs this member's own gathers.
+//! Serves the table to peers and candidates, and runs this member's own gathers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +10,10 @@ use super::scrub::ScrubFaults;
 use crate::backoff::compute_backoff;
 use crate::gather::{Gather, Resolution};
 use crate::member::Member;
-use crate::member::membership::hints::Targets;
-use crate::member::replication::labels::ReplyKind;
+use crate::member::membership::Targets;
+use crate::member::replication::ReplyKind;
 use crate::message::{Body, Fetch};
-use crate::{Cap, Destination, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::{Cap, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 /// A gather with a quorum stops waiting for the other voters after this many timeouts.
 const FINAL_ATTEMPT: u32 = 3;
@@ -28,13 +28,13 @@ const MAX_FETCH_LATENCY: Duration = Duration::from_millis(500);
 pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::member) enum Purpose {
+pub(super) enum Purpose {
     Refill { range: u32 },
     Repair,
     Scrub,
 }
 
-pub(in crate::member) struct GatherTask {
+pub(super) struct GatherTask {
     pub gather: Gather,
     pub purpose: Purpose,
     pub deadline: Timestamp,
@@ -54,7 +54,7 @@ pub(in crate::member) struct GatherTask {
 
 /// The progress of a gather's decode, which takes several steps.
 #[derive(Default)]
-pub(in crate::member) struct Decode {
+pub(super) struct Decode {
     next_index: usize,
     pub refill_replies: Vec<RefillReply>,
     scrub_faults: ScrubFaults,
@@ -88,43 +88,6 @@ impl GatherTask {
 }
 
 impl Member {
-    pub(in crate::member) fn handle_read(&mut self, fetch: Fetch, kind: ReplyKind) {
-        self.writer.last_message_time = self.now;
-        if self.answer_read(&fetch, kind) {
-            return;
-        }
-        self.writer.is_ack_pending = true;
-        // The owner's retry would come up to twice as late as the end of the catch-up.
-        let is_lagging = self.is_voter() && self.sequence.last() < fetch.position;
-        if is_lagging {
-            self.shorten_catch_up_backoff();
-        }
-        if is_lagging && self.deferred_reads.iter().all(|(read, _)| read.request_id != fetch.request_id) {
-            if Cap::DeferredReads.mark_if(self.deferred_reads.len() >= self.config.limits.read_batches) {
-                self.deferred_reads.pop_front();
-            }
-            self.deferred_reads.push_back((fetch, kind));
-        }
-    }
-
-    pub(in crate::member) fn answer_deferred_reads(&mut self) {
-        while let Some((fetch, kind)) =
-            self.deferred_reads.pop_front_if(|(fetch, _)| fetch.position <= self.sequence.last())
-        {
-            self.answer_read(&fetch, kind);
-        }
-    }
-
-    /// Returns whether it sent an answer.
-    fn answer_read(&mut self, fetch: &Fetch, kind: ReplyKind) -> bool {
-        // Unsealed answers from a read quorum prove that no later segment has begun.
-        let reply =
-            if self.is_voter() && !self.is_sealed() { self.create_fetch_reply(fetch, kind) } else { None };
-        let Some((owner, reply)) = self.record.owner.zip(reply) else { return false };
-        self.send(Destination::Node(owner.key), reply);
-        true
-    }
-
     pub(in crate::member) fn handle_peer_fetch(&mut self, from: Slot, fetch: &Fetch) {
         let answer = self.create_fetch_answer(fetch);
         self.send_to_slot(from, answer);
@@ -144,34 +107,14 @@ impl Member {
             .unwrap_or_else(|| Body::Status { progress: self.get_progress(), is_request: false })
     }
 
-    pub(super) fn is_valid_fetch(&self, fetch: &Fetch) -> bool {
-        fetch.sectors.len() <= self.refill_ranges.get_fetch_limit()
-            && fetch.sectors.iter().all(|&sector| self.ranges.contains(sector))
-    }
-
-    /// Returns `None` until this member has applied the request's position.
-    fn create_fetch_reply(&mut self, fetch: &Fetch, kind: ReplyKind) -> Option<Body> {
-        if !self.is_valid_fetch(fetch) {
-            self.counters.refused_messages += 1;
-            return None;
-        }
-        self.raise_commit(fetch.position);
-        if self.sequence.last() < fetch.position {
-            return None;
-        }
-        let mut shards = self.read_shards(&fetch.sectors, kind);
-        shards.recurrence_count = self.repair.recurrence_count;
-        Some(Body::FetchReply { request_id: fetch.request_id, progress: self.get_progress(), shards })
-    }
-
     /// Allows for a few large replies queued on a slow link, and for more once replies are that slow:
     /// a reply that is only queued must not be requested again.
     pub(in crate::member) fn get_fetch_timeout(&self, attempt_count: u32) -> Duration {
-        compute_backoff((self.config.retry_timeout * 5).max(self.fetch_latency * 2), attempt_count)
+        compute_backoff((self.config.retry_timeout * 5).max(self.recovery.fetch_latency * 2), attempt_count)
     }
 
     pub(super) fn has_gather(&self, purpose: Purpose) -> bool {
-        self.gathers.iter().any(|task| task.purpose == purpose)
+        self.recovery.gathers.iter().any(|task| task.purpose == purpose)
     }
 
     pub(super) fn start_gather(
@@ -196,7 +139,7 @@ impl Member {
             decode: None,
         };
         self.ask_sources(&mut task, sources);
-        self.gathers.push(task);
+        self.recovery.gathers.push(task);
     }
 
     fn ask_sources(&mut self, GatherTask { gather, purpose, .. }: &mut GatherTask, sources: Targets) {
@@ -207,7 +150,7 @@ impl Member {
 
     /// A gather may outlive a write, and must not keep the shards that the write erases.
     pub(in crate::member) fn supersede_gathered_shards(&mut self, sector: SectorIndex, version: Version) {
-        for task in &mut self.gathers {
+        for task in &mut self.recovery.gathers {
             if let Some(index) = task.gather.find_index(sector) {
                 task.gather.supersede(index, version);
                 task.own_versions[index] = version.max(task.own_versions[index]);
@@ -221,7 +164,7 @@ impl Member {
     }
 
     fn find_gather(&self, request_id: u64) -> Option<usize> {
-        self.gathers.iter().position(|task| task.gather.request.request_id == request_id)
+        self.recovery.gathers.iter().position(|task| task.gather.request.request_id == request_id)
     }
 
     pub(in crate::member) fn handle_fetch_declined(
@@ -231,7 +174,7 @@ impl Member {
         mut shards: ShardBatch,
     ) {
         if let Some(task_index) = self.find_gather(request_id) {
-            let mut task = self.gathers.swap_remove(task_index);
+            let mut task = self.recovery.gathers.swap_remove(task_index);
             // A retained shard may be stale, and only the voters' answers show that.
             if !task.gather.has_majority() && (!shards.is_empty() || task.deferred_slots.contains(from)) {
                 task.deferred_slots.insert(from);
@@ -254,24 +197,24 @@ impl Member {
             return self.handle_loss_probe_reply(from, request_id);
         }
         let Some(task_index) = self.find_gather(request_id) else { return };
-        self.gathers[task_index].erase_superseded_shards(&mut shards);
-        if self.gathers[task_index].gather.add_reply(from, shards) {
-            let mut task = self.gathers.swap_remove(task_index);
+        self.recovery.gathers[task_index].erase_superseded_shards(&mut shards);
+        if self.recovery.gathers[task_index].gather.add_reply(from, shards) {
+            let mut task = self.recovery.gathers.swap_remove(task_index);
             if task.gather.has_majority() && !task.deferred_slots.is_empty() {
                 let sources = std::mem::take(&mut task.deferred_slots);
                 self.ask_sources(&mut task, sources.into());
             }
             let latency = self.now.saturating_sub(task.start_time).min(MAX_FETCH_LATENCY);
-            self.fetch_latency = (self.fetch_latency * 7 + latency) / 8;
+            self.recovery.fetch_latency = (self.recovery.fetch_latency * 7 + latency) / 8;
             self.advance_gather(task);
         }
     }
 
-    pub(in crate::member) fn handle_gather_timeouts(&mut self) {
+    pub(super) fn handle_gather_timeouts(&mut self) {
         while let Some(index) =
-            self.gathers.iter().position(|task| task.decode.is_none() && task.deadline <= self.now)
+            self.recovery.gathers.iter().position(|task| task.decode.is_none() && task.deadline <= self.now)
         {
-            let mut task = self.gathers.swap_remove(index);
+            let mut task = self.recovery.gathers.swap_remove(index);
             let awaited = task.gather.asked.difference(task.gather.get_responding_slots());
             if self.guess_is_any_sending(awaited) && self.now < task.start_time + MAX_RETRY_DELAY {
                 self.postpone_gather_retry(task);
@@ -306,13 +249,13 @@ impl Member {
         let Some(task_index) = self.find_gather(request_id) else {
             return self.handle_lost_range(request_id);
         };
-        let mut task = self.gathers.swap_remove(task_index);
+        let mut task = self.recovery.gathers.swap_remove(task_index);
         if task.probed_slots.difference(task.gather.get_answered_slots()).contains(from) {
             let source = SlotSet::from_iter([from]);
             task.probed_slots = task.probed_slots.difference(source);
             self.ask_sources(&mut task, source.into());
         }
-        self.gathers.push(task);
+        self.recovery.gathers.push(task);
     }
 
     /// Still asks the sources that have not been asked, so that one slow source does not set the rate.
@@ -323,7 +266,7 @@ impl Member {
             self.send_refill_pending(range, task.gather.request.position);
         }
         self.ask_remaining_sources(&mut task);
-        self.gathers.push(task);
+        self.recovery.gathers.push(task);
     }
 
     fn ask_remaining_sources(&mut self, task: &mut GatherTask) {
@@ -345,19 +288,19 @@ impl Member {
             let refill_replies = self.create_refill_replies(&task);
             task.decode = Some(Decode { refill_replies, ..Decode::default() });
         }
-        self.gathers.push(task);
+        self.recovery.gathers.push(task);
     }
 
     /// Returns the index of the oldest gather that has a decode.
     pub(super) fn find_decoding_gather(&self) -> Option<usize> {
-        let tasks = self.gathers.iter().enumerate().filter(|(_, task)| task.decode.is_some());
+        let tasks = self.recovery.gathers.iter().enumerate().filter(|(_, task)| task.decode.is_some());
         tasks.min_by_key(|(_, task)| task.start_time).map(|(task_index, _)| task_index)
     }
 
     /// Decodes the next sectors of a gather, and finishes it after the last. One that needs more answers starts again.
     pub(super) fn continue_decode(&mut self, task_index: usize) {
-        let mut task = self.gathers.swap_remove(task_index);
-        let Some(mut decode) = task.decode.take() else { return self.gathers.push(task) };
+        let mut task = self.recovery.gathers.swap_remove(task_index);
+        let Some(mut decode) = task.decode.take() else { return self.recovery.gathers.push(task) };
         let (is_final, sector_count) = (self.expects_no_answer(&task), task.gather.request.sectors.len());
         // A repair must store what one set of answers shows, and is rare.
         let step_length = if task.purpose == Purpose::Repair {
@@ -375,18 +318,19 @@ impl Member {
             }
             Purpose::Scrub => self.scrub_sectors(&task, indexes, &mut decode.scrub_faults),
             Purpose::Repair => {
-                let resolutions: Option<Vec<_>> =
-                    indexes.map(|index| task.resolve_sector(&mut self.code, index, is_final)).collect();
+                let resolutions: Option<Vec<_>> = indexes
+                    .map(|index| task.resolve_sector(&mut self.recovery.code, index, is_final))
+                    .collect();
                 resolutions.map(|resolutions| self.finish_repair(&task.gather, &resolutions))
             }
         };
         match task.purpose {
             _ if result.is_none() => {
                 self.ask_remaining_sources(&mut task);
-                self.gathers.push(task);
+                self.recovery.gathers.push(task);
             }
             _ if decode.next_index < sector_count => {
-                self.gathers.push(GatherTask { decode: Some(decode), ..task })
+                self.recovery.gathers.push(GatherTask { decode: Some(decode), ..task })
             }
             Purpose::Refill { range } => self.send_refill_replies(range, decode.refill_replies),
             Purpose::Scrub => self.finish_scrub(&task.gather, decode.scrub_faults),

@@ -36,7 +36,7 @@ impl Member {
     /// Asks `slot` for the next page of its list, or for its log once that list is complete.
     pub(super) fn request_partial_log(&mut self, slot: Slot) {
         let Some(log_request) = self.create_partial_log_request() else { return };
-        let list = self.catch_up.unknown_sector_lists.get(&slot);
+        let list = self.recovery.catch_up.unknown_sector_lists.get(&slot);
         let next_sector = list.map_or(Some(SectorIndex(0)), |list| list.next_sector);
         let request =
             next_sector.map_or(log_request, |first_sector| Body::GetUnknownSectors { first_sector });
@@ -49,11 +49,15 @@ impl Member {
         first_sector: SectorIndex,
     ) {
         let page_length = self.config.limits.message_bytes.div_ceil(SECTOR_INDEX_BYTES);
-        let mut sectors = self.repair.list_unknown_sectors(first_sector, page_length + 1);
+        let mut sectors = self.recovery.repair.list_unknown_sectors(first_sector, page_length + 1);
         let next_sector = sectors.get(page_length).copied();
         sectors.truncate(page_length);
-        let page =
-            UnknownSectors { through: self.repair.unknown_through(), first_sector, next_sector, sectors };
+        let page = UnknownSectors {
+            through: self.recovery.repair.unknown_through(),
+            first_sector,
+            next_sector,
+            sectors,
+        };
         self.send_to_slot(from, Body::UnknownSectors(page));
     }
 
@@ -78,7 +82,12 @@ impl Member {
         slot: Slot,
         through: Version,
     ) -> &mut UnknownSectorList {
-        let list = self.catch_up.unknown_sector_lists.entry(slot).or_insert(UnknownSectorList::new(through));
+        let list = self
+            .recovery
+            .catch_up
+            .unknown_sector_lists
+            .entry(slot)
+            .or_insert(UnknownSectorList::new(through));
         if list.through < through {
             *list = UnknownSectorList::new(through);
         }
@@ -93,11 +102,11 @@ impl Member {
         until: Version,
     ) {
         // The requester drops its copy of each such sector's label, and must be able to restore it from its sources.
-        if !self.storage.labels.is_complete() {
+        if !self.storage.labels().is_complete() {
             return;
         }
         let (through, shards) = self.read_log(after, until.min(self.sequence.last()));
-        let (progress, unknown_through) = (self.get_progress(), self.repair.unknown_through());
+        let (progress, unknown_through) = (self.get_progress(), self.recovery.repair.unknown_through());
         self.send_to_slot(
             from,
             Body::PartialCatchUpReply { request_id, progress, through, unknown_through, shards },
@@ -111,7 +120,7 @@ impl Member {
         after: Version,
         exhaustion: Option<&ExhaustionProof>,
     ) -> Version {
-        let lists = &self.catch_up.unknown_sector_lists;
+        let lists = &self.recovery.catch_up.unknown_sector_lists;
         let Some(proof) = UnknownVersionProof::find(self.geometry, replies, lists, exhaustion) else {
             return Version(0);
         };

@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::backoff::{compute_backoff, find_earliest};
-use crate::member::membership::candidates::COPY_REQUEST_ID;
-use crate::member::replication::sequence::Sequence;
+use crate::member::membership::COPY_REQUEST_ID;
+use crate::member::replication::Sequence;
 use crate::member::{Member, Role};
 use crate::message::{Body, PrefillPosition, PrefillRequest, Progress};
 use crate::{Destination, Peer, Record, ShardBatch, Slot, SlotSet, Timestamp, Version};
@@ -48,7 +48,7 @@ pub struct PrefillStatus {
     pub refusing_voters: SlotSet,
 }
 
-pub(in crate::member) struct Prefill {
+pub(super) struct Prefill {
     status: PrefillStatus,
     /// The voters that hold `stable` back for this candidate, by their last replies.
     holders: SlotSet,
@@ -81,7 +81,7 @@ impl Member {
         }
         let (is_copying, refusing_voters) = (kind == PrefillKind::Successor, SlotSet::default());
         self.role = Role::Prefilling;
-        self.prefill = Some(Prefill {
+        self.recovery.prefill = Some(Prefill {
             status: PrefillStatus { kind, stage: PrefillStage::Waiting, is_copying, refusing_voters },
             holders: SlotSet::default(),
             highest_hold: Version(0),
@@ -93,13 +93,19 @@ impl Member {
         self.schedule_announcement();
     }
 
+    /// Gives this member `role`, which is not `Prefilling`.
+    pub(in crate::member) fn end_prefill(&mut self, role: Role) {
+        self.role = role;
+        self.recovery.prefill = None;
+    }
+
     pub(in crate::member) fn has_promised_swap(&self) -> bool {
-        self.prefill.as_ref().is_some_and(|prefill| prefill.status.stage == PrefillStage::Promised)
+        self.recovery.prefill.as_ref().is_some_and(|prefill| prefill.status.stage == PrefillStage::Promised)
     }
 
     /// Returns `None` for a joiner.
     pub(super) fn get_prefill_sources(&self) -> Option<SlotSet> {
-        let Prefill { status, holders, .. } = self.prefill.as_ref()?;
+        let Prefill { status, holders, .. } = self.recovery.prefill.as_ref()?;
         let incumbent = SlotSet::from_iter([self.slot]);
         Some(if status.is_copying { incumbent } else { holders.difference(incumbent) })
     }
@@ -107,16 +113,16 @@ impl Member {
     /// Takes a record that does not list this candidate.
     pub(in crate::member) fn install_as_candidate(&mut self, old_record: &Record) {
         let has_same_incumbent = old_record.slots[self.slot.index()] == self.record.slots[self.slot.index()];
-        if self.refill.is_none() && self.has_outlived_incumbent() {
-            (self.role, self.prefill) = (Role::Blank, None);
-        } else if self.refill.is_some() {
+        if self.recovery.refill.is_none() && self.has_outlived_incumbent() {
+            self.end_prefill(Role::Blank);
+        } else if self.recovery.refill.is_some() {
             if !has_same_incumbent || self.identity.release < self.record.min_release {
                 return self.abandon_prefill();
             }
             self.resolve_provisional_entries(old_record);
             self.enter_segment(old_record);
         }
-        if let Some(prefill) = &mut self.prefill {
+        if let Some(prefill) = &mut self.recovery.prefill {
             prefill.status.stage = prefill.status.stage.min(PrefillStage::Ready);
             prefill.status.refusing_voters = SlotSet::default();
             prefill.holders = if has_same_incumbent { prefill.holders } else { SlotSet::default() };
@@ -132,10 +138,10 @@ impl Member {
     pub(in crate::member) fn handle_message_as_candidate(&mut self, from: Peer, body: Body) {
         // A signer would take the answer `Blank` for the loss of the incumbent.
         let Some(from) = self.record.find_slot(from.key()) else { return };
-        self.peers.record_answer(from);
-        self.prefill.iter_mut().for_each(|prefill| prefill.has_contact = true);
+        self.membership.hints_mut().record_answer(from);
+        self.recovery.prefill.iter_mut().for_each(|prefill| prefill.has_contact = true);
         self.advance_prefill();
-        if let Some(progress) = body.get_progress().filter(|_| self.refill.is_some()) {
+        if let Some(progress) = body.get_progress().filter(|_| self.recovery.refill.is_some()) {
             // No source held `stable` back, and the logs now omit writes that this candidate lacks.
             if progress.stable > self.sequence.frontier() {
                 return self.abandon_prefill();
@@ -146,7 +152,7 @@ impl Member {
             Body::PrefillReply { hold, needs_promise, .. } => {
                 self.handle_prefill_reply(from, hold, needs_promise)
             }
-            _ if self.refill.is_none() => {}
+            _ if self.recovery.refill.is_none() => {}
             Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
             Body::CatchUpReply { request_id: COPY_REQUEST_ID, progress, through, shards } => {
                 self.store_copied_log(progress, through, &shards)
@@ -159,7 +165,7 @@ impl Member {
         let responsive_slots: SlotSet =
             self.get_other_slots().iter().filter(|&slot| !self.guess_is_silent(slot)).collect();
         let Some(Prefill { status, holders, highest_hold, behind_since, request_time, .. }) =
-            &mut self.prefill
+            &mut self.recovery.prefill
         else {
             return;
         };
@@ -210,7 +216,8 @@ impl Member {
             }
         }
         self.sequence.advance(through, progress.commit);
-        if let Some(prefill) = self.prefill.as_mut().filter(|_| through < progress.commit.min(progress.last))
+        if let Some(prefill) =
+            self.recovery.prefill.as_mut().filter(|_| through < progress.commit.min(progress.last))
         {
             prefill.request_now(self.now);
         }
@@ -220,12 +227,12 @@ impl Member {
     pub(in crate::member) fn advance_prefill(&mut self) {
         let is_incumbent_silent = self.guess_is_silent(self.slot);
         let stage = match () {
-            () if self.refill.is_none() => PrefillStage::Waiting,
+            () if self.recovery.refill.is_none() => PrefillStage::Waiting,
             () if self.has_promised_swap() => PrefillStage::Promised,
             () if self.is_refill_complete() => PrefillStage::Ready,
             () => PrefillStage::Filling,
         };
-        let Some(prefill) = &mut self.prefill else { return };
+        let Some(prefill) = &mut self.recovery.prefill else { return };
         let is_copying = prefill.status.kind == PrefillKind::Successor && !is_incumbent_silent;
         if (prefill.status.stage, prefill.status.is_copying) != (stage, is_copying) {
             (prefill.status.stage, prefill.status.is_copying) = (stage, is_copying);
@@ -233,16 +240,16 @@ impl Member {
         }
         // Catch-up moves many times the writer's bytes, and the silent incumbent blocks `stable` anyway.
         if is_copying || !self.has_copied_all_ranges() {
-            self.catch_up.restart();
+            self.recovery.catch_up.restart();
         } else {
             self.schedule_catch_up();
         }
     }
 
     pub(in crate::member) fn get_prefill_deadline(&self) -> Option<Timestamp> {
-        let scrub_deadline = self.refill.as_ref().and(self.scrub.deadline);
+        let scrub_deadline = self.recovery.refill.as_ref().and(self.recovery.scrub.deadline);
         find_earliest([
-            Some(self.prefill.as_ref()?.request_time),
+            Some(self.recovery.prefill.as_ref()?.request_time),
             self.get_recovery_deadline(),
             scrub_deadline,
         ])
@@ -251,14 +258,15 @@ impl Member {
     pub(in crate::member) fn handle_prefill_timeout(&mut self) {
         // First, because a decoder serves a candidate only once it knows the `base`.
         self.send_prefill_request();
-        if self.refill.is_some() {
+        if self.recovery.refill.is_some() {
             self.handle_recovery_timeouts();
             self.handle_scrub_timeout();
         }
     }
 
     fn send_prefill_request(&mut self) {
-        let Some(prefill) = self.prefill.as_mut().filter(|prefill| prefill.request_time <= self.now) else {
+        let Some(prefill) = self.recovery.prefill.as_mut().filter(|prefill| prefill.request_time <= self.now)
+        else {
             return;
         };
         let PrefillStatus { kind, stage, is_copying, .. } = prefill.status;
@@ -281,7 +289,7 @@ impl Member {
         if is_deferred || self.record.slots[self.slot.index()].member.is_none() {
             return;
         }
-        let position = self.refill.as_ref().map(|refill| PrefillPosition {
+        let position = self.recovery.refill.as_ref().map(|refill| PrefillPosition {
             base: refill.base,
             applied: self.get_progress().applied,
             frontier: self.sequence.frontier(),
@@ -292,7 +300,13 @@ impl Member {
             PrefillKind::Standby => self.get_other_slots(),
         };
         let has_seen_exit = self.has_seen_incumbent_exit();
-        let request = PrefillRequest { slot: self.slot, stage, position, domain: self.domain, has_seen_exit };
+        let request = PrefillRequest {
+            slot: self.slot,
+            stage,
+            position,
+            domain: self.membership.domain(),
+            has_seen_exit,
+        };
         self.send_request(voters, &Body::Prefill(request));
     }
 }

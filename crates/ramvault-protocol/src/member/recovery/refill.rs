@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::fetch::{GatherTask, MAX_RETRY_DELAY, Purpose};
 use super::refill_window::RefillWindow;
 use crate::backoff::find_earliest;
-use crate::member::membership::hints::Targets;
+use crate::member::membership::Targets;
 use crate::member::storage::Origin;
 use crate::member::{Member, RefillMode, Role};
 use crate::message::Body;
@@ -26,7 +26,7 @@ const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The share of the host's repair budget that this joiner has.
 #[derive(Clone, Copy)]
-pub(in crate::member) struct HostLimit {
+pub(super) struct HostLimit {
     range_count: usize,
     expiry_time: Timestamp,
 }
@@ -64,7 +64,7 @@ impl OpenRange {
     }
 }
 
-pub(in crate::member) struct Refill {
+pub(super) struct Refill {
     /// The ranges supply at least the versions through this one, and the log all later ones.
     pub base: Version,
     is_done: Vec<bool>,
@@ -104,8 +104,9 @@ impl Member {
         self.now = now;
         let range_count = self.refill_ranges.scale_limit(range_count) as usize;
         let is_resumed = self.is_refill_paused() && range_count > 0;
-        self.host_refill_limit = Some(HostLimit { range_count, expiry_time: now + HOST_LIMIT_LIFETIME });
-        if let Some(prefill) = self.prefill.as_mut().filter(|_| is_resumed) {
+        self.recovery.host_refill_limit =
+            Some(HostLimit { range_count, expiry_time: now + HOST_LIMIT_LIFETIME });
+        if let Some(prefill) = self.recovery.prefill.as_mut().filter(|_| is_resumed) {
             prefill.request_now(now);
         }
         if self.role == Role::Refilling {
@@ -115,11 +116,13 @@ impl Member {
 
     /// Returns true from the first range of a refill or prefill of an array that has been written.
     pub fn is_filling_written_table(&self) -> bool {
-        self.refill.as_ref().is_some_and(|refill| refill.base > Version(0) && refill.done_count > 0)
+        self.recovery.refill.as_ref().is_some_and(|refill| refill.base > Version(0) && refill.done_count > 0)
     }
 
     pub(super) fn is_refill_paused(&self) -> bool {
-        self.host_refill_limit.is_some_and(|limit| limit.range_count == 0 && self.now < limit.expiry_time)
+        self.recovery
+            .host_refill_limit
+            .is_some_and(|limit| limit.range_count == 0 && self.now < limit.expiry_time)
     }
 
     pub(in crate::member) fn start_refill(&mut self, base: Version) {
@@ -128,8 +131,8 @@ impl Member {
             Duration::from_secs(self.ranges.sector_count().into()) / rate.get()
         });
         let max_window = self.refill_ranges.scale_limit(self.config.refill_window);
-        self.peers.hints.record_refill_start(self.slot);
-        self.refill = Some(Refill {
+        self.membership.hints_mut().record_refill_start(self.slot);
+        self.recovery.refill = Some(Refill {
             base,
             is_done: vec![false; range_count as usize],
             done_count: 0,
@@ -144,27 +147,30 @@ impl Member {
     }
 
     /// A new record has cancelled the decoders' gathers. Finished ranges stay valid.
-    pub(in crate::member) fn restart_refill_requests(&mut self) {
-        for open_range in self.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut()) {
+    pub(super) fn restart_refill_requests(&mut self) {
+        for open_range in self.recovery.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut()) {
             *open_range = OpenRange::new(self.now);
         }
     }
 
-    pub(in crate::member) fn get_refill_deadline(&self) -> Option<Timestamp> {
-        let refill = self.refill.as_ref()?;
+    pub(super) fn get_refill_deadline(&self) -> Option<Timestamp> {
+        let refill = self.recovery.refill.as_ref()?;
         let retry_time = refill
             .open_ranges
             .values()
             .take(refill.window.size())
             .map(|open_range| open_range.deadline)
             .min();
-        find_earliest([retry_time, refill.find_next_range_time(self.host_refill_limit)])
+        find_earliest([retry_time, refill.find_next_range_time(self.recovery.host_refill_limit)])
     }
 
-    pub(in crate::member) fn drive_refill(&mut self) {
-        let Some(mut refill) = self.refill.take() else { return };
+    pub(super) fn drive_refill(&mut self) {
+        let Some(mut refill) = self.recovery.refill.take() else { return };
         refill.window.check_congestion(self.now, refill.open_ranges.len());
-        while refill.find_next_range_time(self.host_refill_limit).is_some_and(|time| time <= self.now) {
+        while refill
+            .find_next_range_time(self.recovery.host_refill_limit)
+            .is_some_and(|time| time <= self.now)
+        {
             // Another joiner's request may have delivered this range already.
             if !refill.is_done[refill.next_range as usize] {
                 refill.open_ranges.insert(refill.next_range, OpenRange::new(self.now));
@@ -200,7 +206,7 @@ impl Member {
             open_range.request_time = now;
             open_range.attempt_count = open_range.attempt_count.saturating_add(1);
         }
-        self.refill = Some(refill);
+        self.recovery.refill = Some(refill);
     }
 
     /// A reply that is on its way gets a multiple of the other ranges' `latency`, so a single slow decoder is replaced.
@@ -219,21 +225,24 @@ impl Member {
 
     /// The decoder has answered a loss probe, so it has no reply on its way.
     pub(super) fn handle_lost_range(&mut self, probe_id: u64) {
-        let mut open_ranges = self.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut());
+        let mut open_ranges =
+            self.recovery.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut());
         if let Some(open_range) = open_ranges.find(|open_range| open_range.probe_id == Some(probe_id)) {
             (open_range.probe_id, open_range.deadline) = (None, self.now);
         }
     }
 
     pub(in crate::member) fn handle_refill_pending(&mut self, range: u32) {
-        if let Some(open_range) = self.refill.as_mut().and_then(|refill| refill.open_ranges.get_mut(&range)) {
+        if let Some(open_range) =
+            self.recovery.refill.as_mut().and_then(|refill| refill.open_ranges.get_mut(&range))
+        {
             open_range.pending_until = self.now + PENDING_LIFETIME;
         }
     }
 
     /// Requests again at once what `slot` was asked to decode, because it has reported that it does not vote.
     pub(in crate::member) fn replace_decoder(&mut self, slot: Slot) {
-        let open_ranges = self.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut());
+        let open_ranges = self.recovery.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut());
         for open_range in open_ranges.filter(|open_range| open_range.decoder.contains(slot)) {
             // Later attempts ask any member, and would repeat without a pause if no voter answers.
             if open_range.attempt_count <= MAX_VOTER_ATTEMPTS {
@@ -260,18 +269,18 @@ impl Member {
     pub(in crate::member) fn handle_refill_reply(&mut self, from: Slot, range: u32, shards: &ShardBatch) {
         let is_valid = shards.iter_sectors().all(|sector| self.ranges.contains(sector));
         let is_needed = |refill: &mut Refill| is_valid && refill.is_done.get(range as usize) == Some(&false);
-        let Some(mut refill) = self.refill.take_if(is_needed) else { return };
+        let Some(mut refill) = self.recovery.refill.take_if(is_needed) else { return };
         let mut upcoming = shards.iter_sectors();
         for (index, write) in shards.iter(self.geometry).enumerate() {
             self.storage.get_cells().prefetch(index, &mut upcoming);
             if write.content == Content::Unknown {
-                if self.retained_version.is_some() {
+                if self.recovery.retained_version.is_some() {
                     self.mark_version_unknown(write.sector, refill.base);
                 } else if self.storage.invalidate_unwritten(write.sector) {
-                    self.repair.add_unknown_sector(write.sector, refill.base);
+                    self.recovery.repair.add_unknown_sector(write.sector, refill.base);
                     self.mark_damaged(write.sector);
                 }
-            } else if write.version > refill.base && self.prefill.is_none() {
+            } else if write.version > refill.base && self.recovery.prefill.is_none() {
                 // A candidate gets no live writes, and the writer may outrun its copy of the log.
                 self.counters.refill_skips += 1;
                 refill.skipped = refill.skipped.max(write.version);
@@ -293,7 +302,7 @@ impl Member {
         if let Some(OpenRange { request_time, attempt_count: 1, .. }) = refill.open_ranges.remove(&range) {
             refill.window.record_reply(self.now, self.now.saturating_sub(request_time), open_count);
         }
-        self.refill = Some(refill);
+        self.recovery.refill = Some(refill);
         self.drive_refill();
     }
 
@@ -304,8 +313,9 @@ impl Member {
             self.sequence.mark_unprotected(write.version);
         }
         // The repair of a missing primary gets the header from a quorum instead.
-        let header =
-            write.header.filter(|_| self.prefill.is_none() || crate::gather::is_header_verified(write));
+        let header = write
+            .header
+            .filter(|_| self.recovery.prefill.is_none() || crate::gather::is_header_verified(write));
         self.store_committed(SectorShards { header, ..write }, Origin::Log);
     }
 
@@ -313,14 +323,15 @@ impl Member {
     /// alone it could omit an older write from a peer's catch-up while its `commit` does not cover the newer one.
     pub(in crate::member) fn has_copied_all_ranges(&self) -> bool {
         let (range_count, applied) = (self.refill_ranges.count(), self.sequence.applied());
-        self.refill
+        self.recovery
+            .refill
             .as_ref()
             .is_some_and(|refill| refill.done_count == range_count && applied >= refill.skipped)
     }
 
     /// A decoder's timeout leaves a sector pending. The slot stays down until that is repaired or proven lost.
     pub(super) fn is_refill_complete(&self) -> bool {
-        self.has_copied_all_ranges() && !self.repair.has_pending_sector()
+        self.has_copied_all_ranges() && !self.recovery.repair.has_pending_sector()
     }
 
     pub(in crate::member) fn finish_refill(&mut self) {
@@ -345,9 +356,9 @@ impl Member {
     }
 
     pub(in crate::member) fn become_voter(&mut self) {
-        self.refill = None;
+        self.recovery.refill = None;
         self.role = Role::Voter;
-        self.writer.is_ack_pending = true;
+        self.replication.request_ack();
         for slot in self.record.get_occupied_slots().iter() {
             self.send_status(slot);
         }

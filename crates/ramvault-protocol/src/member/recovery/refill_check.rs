@@ -8,10 +8,10 @@ use crate::member::{Member, Role};
 use crate::message::Body;
 use crate::{Slot, SlotSet};
 
-pub(in crate::member) struct RefillCheck {
+pub(super) struct RefillCheck {
     request_id: u64,
     /// Their members have no session with the joiner, and a blank enclave asks for each slot.
-    pub restarted_slots: SlotSet,
+    restarted_slots: SlotSet,
     answered: SlotSet,
     /// The joiners that need a new gather, and so a read quorum.
     incomplete_joiners: SlotSet,
@@ -20,13 +20,18 @@ pub(in crate::member) struct RefillCheck {
 impl Member {
     /// Tells the member which members of its record have no session, and no message that it has yet to handle.
     pub fn set_disconnected_slots(&mut self, slots: SlotSet) {
-        self.disconnected_slots = slots.intersection(self.get_other_slots());
-        self.refill_check.take_if(|check| !check.restarted_slots.difference(slots).is_empty());
+        self.recovery.disconnected_slots = slots.intersection(self.get_other_slots());
+        self.recovery.refill_check.take_if(|check| !check.restarted_slots.difference(slots).is_empty());
+    }
+
+    /// Call it for each message from `slot`, which shows that its member has not restarted.
+    pub(in crate::member) fn cancel_refill_check(&mut self, slot: Slot) {
+        self.recovery.refill_check.take_if(|check| check.restarted_slots.contains(slot));
     }
 
     /// A member without a session is only silent until a blank enclave asks for its slot.
     pub(super) fn list_restarted_slots(&self) -> SlotSet {
-        self.disconnected_slots.iter().filter(|&slot| self.reasons.has_join(slot)).collect()
+        self.recovery.disconnected_slots.iter().filter(|&slot| self.seal.has_join(slot)).collect()
     }
 
     pub(in crate::member) fn send_refill_check(&mut self) {
@@ -34,11 +39,11 @@ impl Member {
         if self.role != Role::Refilling || restarted_slots.is_empty() || self.is_refill_blocked() {
             return;
         }
-        self.refill_check.take_if(|check| check.restarted_slots != restarted_slots);
+        self.recovery.refill_check.take_if(|check| check.restarted_slots != restarted_slots);
         let (request_id, empty) = (self.create_request_id(), SlotSet::default());
         let new_check =
             RefillCheck { request_id, restarted_slots, answered: empty, incomplete_joiners: empty };
-        let request_id = self.refill_check.get_or_insert(new_check).request_id;
+        let request_id = self.recovery.refill_check.get_or_insert(new_check).request_id;
         for slot in self.record.get_occupied_slots().difference(restarted_slots).iter() {
             self.send_to_slot(slot, Body::RefillCheck { request_id, restarted_slots });
         }
@@ -51,10 +56,10 @@ impl Member {
         request_id: u64,
         restarted_slots: SlotSet,
     ) {
-        let connected_slots = restarted_slots.difference(self.disconnected_slots);
+        let connected_slots = restarted_slots.difference(self.recovery.disconnected_slots);
         // An unanswered message makes the transport close the session with a dead machine.
         connected_slots.iter().for_each(|slot| self.send_status(slot));
-        let has_their_shards = self.gathers.iter().any(|task| {
+        let has_their_shards = self.recovery.gathers.iter().any(|task| {
             matches!(task.purpose, Purpose::Refill { .. })
                 && !task.gather.get_responding_slots().intersection(restarted_slots).is_empty()
         });
@@ -75,7 +80,9 @@ impl Member {
         request_id: u64,
         needs_gather: bool,
     ) {
-        if let Some(check) = self.refill_check.as_mut().filter(|check| check.request_id == request_id) {
+        if let Some(check) =
+            self.recovery.refill_check.as_mut().filter(|check| check.request_id == request_id)
+        {
             check.answered.insert(from);
             if needs_gather || from == self.slot {
                 check.incomplete_joiners.insert(from);
@@ -85,7 +92,7 @@ impl Member {
 
     /// Returns the check if a range is still missing, and no remaining member can have it or its shards.
     fn get_answered_refill_check(&self) -> Option<&RefillCheck> {
-        let (refill, check) = (self.refill.as_ref()?, self.refill_check.as_ref()?);
+        let (refill, check) = (self.recovery.refill.as_ref()?, self.recovery.refill_check.as_ref()?);
         let is_answered = check.answered.union(check.restarted_slots) == self.record.get_occupied_slots();
         (is_answered && refill.done_count() < self.refill_ranges.count()).then_some(check)
     }

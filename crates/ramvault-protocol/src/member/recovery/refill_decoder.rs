@@ -7,18 +7,18 @@ use ramvault_codec::{Geometry, SecretBytes};
 use super::fetch::{GatherTask, Purpose};
 use crate::gather::{Resolution, encode_resolution};
 use crate::member::Member;
-use crate::member::membership::hints::Targets;
+use crate::member::membership::Targets;
 use crate::message::Body;
 use crate::{Cap, Destination, NodeKey, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
-pub(in crate::member) struct SentRange {
+pub(super) struct SentRange {
     range: u32,
     joiners: SlotSet,
     time: Timestamp,
 }
 
 /// One receiver's shards of a range.
-pub(in crate::member) struct RefillReply {
+pub(super) struct RefillReply {
     pub slot: Slot,
     /// `None` for a joiner.
     candidate_key: Option<NodeKey>,
@@ -50,7 +50,7 @@ impl Member {
             self.counters.refused_messages += 1;
             return;
         }
-        self.peers.hints.record_refill_request(joiner, first_needed_range.min(range));
+        self.membership.hints_mut().record_refill_request(joiner, first_needed_range.min(range));
         self.decode_range(joiner, range);
     }
 
@@ -62,13 +62,19 @@ impl Member {
             return;
         }
         // A repair that waits for a dead source repeats for ever, so it must not count toward the cap.
-        let count = self.gathers.iter().filter(|task| matches!(task.purpose, Purpose::Refill { .. })).count();
+        let count = self
+            .recovery
+            .gathers
+            .iter()
+            .filter(|task| matches!(task.purpose, Purpose::Refill { .. }))
+            .count();
         if self.has_gather(purpose) || Cap::RefillGathers.mark_if(count >= max_count) {
             return;
         }
         // Every joiner's `join_start` is at or below `start`, so each source has applied all that they need.
         let (sectors, sources) = (self.refill_ranges.list_sectors(range), self.choose_refill_sources());
-        let position = self.record.start.max(self.candidates.find_highest_base().unwrap_or_default());
+        let position =
+            self.record.start.max(self.membership.candidates().find_highest_base().unwrap_or_default());
         self.start_gather(purpose, position, sectors, sources);
     }
 
@@ -81,7 +87,7 @@ impl Member {
     /// its reply. A joiner repeats a request only after a longer timeout.
     fn has_just_sent_range(&self, joiner: Slot, range: u32) -> bool {
         let timeout = self.get_fetch_timeout(0);
-        let mut recent = self.sent_ranges.iter().filter(|sent| self.now < sent.time + timeout);
+        let mut recent = self.recovery.sent_ranges.iter().filter(|sent| self.now < sent.time + timeout);
         recent.any(|sent| sent.range == range && sent.joiners.contains(joiner))
     }
 
@@ -90,7 +96,7 @@ impl Member {
     fn choose_refill_sources(&self) -> Targets {
         let (source_count, slot_count) = (self.geometry.read_quorum(), self.geometry.slot_count());
         let mut owed_counts = [0; Geometry::MAX_SLOTS];
-        for GatherTask { gather, .. } in &self.gathers {
+        for GatherTask { gather, .. } in &self.recovery.gathers {
             let awaited = gather.asked.difference(gather.get_responding_slots());
             awaited.iter().filter(|&slot| slot != self.slot).for_each(|slot| owed_counts[slot.index()] += 1);
         }
@@ -102,10 +108,10 @@ impl Member {
 
     /// Keeps the receivers of `range` from asking a second decoder.
     pub(super) fn send_refill_pending(&mut self, range: u32, position: Version) {
-        for joiner in self.peers.hints.guess_refill_receivers(range) {
+        for joiner in self.membership.hints().guess_refill_receivers(range) {
             self.send_to_slot(joiner, Body::RefillPending { range });
         }
-        let candidates = self.candidates.iter_receivers(range, position);
+        let candidates = self.membership.candidates().iter_receivers(range, position);
         for key in Vec::from_iter(candidates.map(|candidate| candidate.identity.key)) {
             self.send(Destination::Node(key), Body::RefillPending { range });
         }
@@ -114,8 +120,8 @@ impl Member {
     /// Returns an empty reply for each joiner and candidate that is likely to need the range of `task`.
     pub(super) fn create_refill_replies(&self, task: &GatherTask) -> Vec<RefillReply> {
         let Purpose::Refill { range } = task.purpose else { return Vec::new() };
-        let joiners = self.peers.hints.guess_refill_receivers(range).map(|slot| (slot, None));
-        let candidates = self.candidates.iter_receivers(range, task.gather.request.position);
+        let joiners = self.membership.hints().guess_refill_receivers(range).map(|slot| (slot, None));
+        let candidates = self.membership.candidates().iter_receivers(range, task.gather.request.position);
         let sector_count = task.gather.request.sectors.len();
         let create_reply = |(slot, candidate_key)| {
             let shards = ShardBatch::with_capacity(sector_count, sector_count * self.geometry.shard_bytes());
@@ -139,20 +145,23 @@ impl Member {
         let max_run_version =
             if self.geometry.has_spares() { position.min(self.sequence.stable()) } else { position };
         while let Some(index) = indexes.next() {
-            if let Some(run) =
-                task.gather.decode_run(&mut self.code, index..indexes.end, max_run_version, &mut buffer)
-            {
+            if let Some(run) = task.gather.decode_run(
+                &mut self.recovery.code,
+                index..indexes.end,
+                max_run_version,
+                &mut buffer,
+            ) {
                 for RefillReply { slot, shards, .. } in replies.iter_mut() {
-                    run.encode_primaries(&task.gather, &self.code, *slot, shards);
+                    run.encode_primaries(&task.gather, &self.recovery.code, *slot, shards);
                 }
                 indexes.start = run.indexes.end;
                 continue;
             }
             task.gather.prefetch_shards(index + 1);
-            let resolution = match task.resolve_sector(&mut self.code, index, is_final)? {
+            let resolution = match task.resolve_sector(&mut self.recovery.code, index, is_final)? {
                 // A joiner gets such a version from the writer. A candidate repairs it if this fails too.
                 Resolution::Undecodable(version) if has_candidates && version > position => {
-                    task.gather.decode(&mut self.code, index, version)
+                    task.gather.decode(&mut self.recovery.code, index, version)
                 }
                 resolution => resolution,
             };
@@ -163,10 +172,17 @@ impl Member {
                 (task.gather.request.sectors[index], task.gather.find_header(index, &resolution));
             for RefillReply { slot, shards, .. } in replies.iter_mut() {
                 let receiver = (*slot, self.sequence.stable());
-                encode_resolution(self.geometry, &self.code, receiver, (sector, &resolution), header, shards);
+                encode_resolution(
+                    self.geometry,
+                    &self.recovery.code,
+                    receiver,
+                    (sector, &resolution),
+                    header,
+                    shards,
+                );
             }
             if let Resolution::Decoded(_, stripe) = resolution {
-                self.code.recycle_stripe(stripe);
+                self.recovery.code.recycle_stripe(stripe);
             }
         }
         Some(())
@@ -174,11 +190,11 @@ impl Member {
 
     pub(super) fn send_refill_replies(&mut self, range: u32, replies: Vec<RefillReply>) {
         self.counters.shared_refill_ranges += u64::from(replies.len() > 1);
-        if self.sent_ranges.len() >= self.config.limits.refill_gathers as usize {
-            self.sent_ranges.pop_front();
+        if self.recovery.sent_ranges.len() >= self.config.limits.refill_gathers as usize {
+            self.recovery.sent_ranges.pop_front();
         }
         let joiners = replies.iter().map(|reply| reply.slot).collect();
-        self.sent_ranges.push_back(SentRange { range, joiners, time: self.now });
+        self.recovery.sent_ranges.push_back(SentRange { range, joiners, time: self.now });
         for RefillReply { slot, candidate_key, shards } in replies {
             let reply = Body::RefillReply { range, progress: self.get_progress(), shards };
             match candidate_key {

@@ -20,7 +20,7 @@ const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
 /// The number of ranges that a joiner may have requested at once. It grows with each fast reply, shrinks
 /// with each that was queued, and halves when no reply is fast for a while. Random loss slows only some
 /// replies, by more than `max_queue_delay`, and so does not shrink it.
-pub(in crate::member) struct RefillWindow {
+pub(super) struct RefillWindow {
     size: usize,
     max_size: usize,
     /// A reply that took this much longer than the fastest so far is slow, however long the path.

@@ -38,7 +38,7 @@ impl Holds {
 
 /// A sector leaves `pending`, and loses its hold, only with intact shards or with a [`LossProof`].
 #[derive(Default)]
-pub(in crate::member) struct Repair {
+pub(super) struct Repair {
     /// Damaged sectors that a source may still supply.
     pending: SectorSet,
     /// The other damaged sectors. They are retried while none is pending.
@@ -168,31 +168,31 @@ impl Repair {
 impl Member {
     /// Returns true while any sector lacks intact shards or waits for repair.
     pub fn is_damaged(&self) -> bool {
-        self.repair.damaged_count() > 0
+        self.recovery.repair.damaged_count() > 0
     }
 
     /// Returns true if the member counts as down in a margin. A sector that is proven lost needs no margin, but its
     /// label does.
     pub(in crate::member) fn reduces_margin(&self) -> bool {
-        self.repair.has_pending_sector()
-            || !self.storage.labels.is_complete()
-            || self.repair.has_unknown_version_after(self.sequence.stable())
+        self.recovery.repair.has_pending_sector()
+            || !self.storage.labels().is_complete()
+            || self.recovery.repair.has_unknown_version_after(self.sequence.stable())
     }
 
     /// Returns true if `sector` was not known to be damaged.
-    pub(in crate::member) fn mark_damaged(&mut self, sector: SectorIndex) -> bool {
-        !self.repair.lost.contains(sector) && self.repair.add_pending(sector, self.now)
+    pub(super) fn mark_damaged(&mut self, sector: SectorIndex) -> bool {
+        !self.recovery.repair.lost.contains(sector) && self.recovery.repair.add_pending(sector, self.now)
     }
 
     /// Gives up the cell of `sector`, which may lack a write through `through`, unless it has a newer one.
     pub(super) fn mark_version_unknown(&mut self, sector: SectorIndex, through: Version) {
-        if self.repair.unknown_sectors.contains(sector) {
-            self.repair.add_unknown_sector(sector, through);
+        if self.recovery.repair.unknown_sectors.contains(sector) {
+            self.recovery.repair.add_unknown_sector(sector, through);
         } else if self.storage.invalidate_through(sector, through) {
             // A gather can have this member's own answer, with the shard that was just erased.
-            self.gathers.retain(|task| task.gather.find_index(sector).is_none());
-            self.repair.add_unknown_sector(sector, through);
-            self.repair.add_pending(sector, self.now);
+            self.recovery.gathers.retain(|task| task.gather.find_index(sector).is_none());
+            self.recovery.repair.add_unknown_sector(sector, through);
+            self.recovery.repair.add_pending(sector, self.now);
         }
     }
 
@@ -200,12 +200,12 @@ impl Member {
     /// bad tag: a repair does not reach provisional cells, and a commit applies them unchecked.
     fn clear_damage(&mut self, sector: SectorIndex) {
         let committed_writes = (sector, Version(0))..=(sector, self.sequence.commit());
-        let is_undecoded = self.repair.undecoded_writes.range(committed_writes).next().is_some();
-        if is_undecoded || (self.repair.contains(sector) && self.storage.has_bad_tag(sector)) {
-            self.repair.holds.remove(sector);
-            self.repair.add_pending(sector, self.now);
+        let is_undecoded = self.recovery.repair.undecoded_writes.range(committed_writes).next().is_some();
+        if is_undecoded || (self.recovery.repair.contains(sector) && self.storage.has_bad_tag(sector)) {
+            self.recovery.repair.holds.remove(sector);
+            self.recovery.repair.add_pending(sector, self.now);
         } else {
-            self.repair.clear(sector);
+            self.recovery.repair.clear(sector);
         }
     }
 
@@ -215,7 +215,7 @@ impl Member {
                 self.counters.bad_tags += 1;
                 // With a valid primary, the bad cell is a spare, which can be lacking without damage before it arrives.
                 let has_primary = self.storage.find_newer_version(sector, Version(0)).is_some();
-                self.repair.recurrence_count += u64::from(has_primary);
+                self.recovery.repair.recurrence_count += u64::from(has_primary);
             }
         }
     }
@@ -223,7 +223,7 @@ impl Member {
     pub(in crate::member) fn handle_repair_hint(&mut self, sectors: &[SectorIndex]) {
         for &sector in sectors {
             if self.ranges.contains(sector) {
-                self.suspect_shards.add_sector(sector);
+                self.recovery.suspect_shards.add_sector(sector);
                 self.counters.repair_hints += u64::from(self.mark_damaged(sector));
             }
         }
@@ -239,13 +239,15 @@ impl Member {
     ) {
         // A repair that began before this write could put an older version over a cell that is damaged again.
         if outcome != Outcome::Superseded {
-            self.gathers
+            self.recovery
+                .gathers
                 .retain(|task| task.purpose != Purpose::Repair || task.gather.find_index(sector).is_none());
             // This write is logged, and is at least as new as any that the refill missed.
-            self.repair.unknown_sectors.remove(sector);
+            self.recovery.repair.unknown_sectors.remove(sector);
             // Applying an entry that lacks only its spare also gives `Outcome::Stored`.
             let is_repaired = (outcome, origin) == (Outcome::Stored, Origin::Repair);
-            self.repair
+            self.recovery
+                .repair
                 .remove_undecoded_writes(sector, if is_repaired { version } else { version.previous() });
         }
         // A proof of loss is about an earlier version, so the sector is pending again.
@@ -254,35 +256,37 @@ impl Member {
             Outcome::Superseded => {}
             Outcome::StoredWithoutShards => {
                 self.counters.undecodable_writes += 1;
-                self.repair.add_pending(sector, self.now);
+                self.recovery.repair.add_pending(sector, self.now);
                 if origin == Origin::Log && version > self.sequence.stable() {
-                    self.repair.holds.insert(sector, version);
+                    self.recovery.repair.holds.insert(sector, version);
                 }
             }
             Outcome::BlockedByDamage => {
-                self.counters.bad_tags += u64::from(self.repair.add_pending(sector, self.now))
+                self.counters.bad_tags += u64::from(self.recovery.repair.add_pending(sector, self.now))
             }
         }
     }
 
-    pub(in crate::member) fn handle_repair_timeout(&mut self) {
-        if !is_due(self.repair.deadline, self.now) {
+    pub(super) fn handle_repair_timeout(&mut self) {
+        if !is_due(self.recovery.repair.deadline, self.now) {
             return;
         }
-        let backoff = compute_backoff(self.config.retry_timeout, self.repair.attempt_count);
-        self.repair.deadline = self.is_damaged().then_some(self.now + backoff);
+        let backoff = compute_backoff(self.config.retry_timeout, self.recovery.repair.attempt_count);
+        self.recovery.repair.deadline = self.is_damaged().then_some(self.now + backoff);
         if !self.is_damaged() || self.has_gather(Purpose::Repair) {
             return;
         }
-        self.repair.attempt_count = self.repair.attempt_count.saturating_add(1);
-        let (sectors, sources) =
-            (self.repair.choose_sectors(self.config.limits.fetch_sectors), self.record.get_occupied_slots());
+        self.recovery.repair.attempt_count = self.recovery.repair.attempt_count.saturating_add(1);
+        let (sectors, sources) = (
+            self.recovery.repair.choose_sectors(self.config.limits.fetch_sectors),
+            self.record.get_occupied_slots(),
+        );
         // Whatever the damaged cell held was at or below `commit`, so the result is at least as new.
         self.start_gather(Purpose::Repair, self.sequence.commit(), sectors.into(), sources.into());
     }
 
     pub(super) fn finish_repair(&mut self, gather: &Gather, resolutions: &[Resolution]) {
-        let earlier_shortages = std::mem::take(&mut self.repair.shortages);
+        let earlier_shortages = std::mem::take(&mut self.recovery.repair.shortages);
         for (index, (&sector, resolution)) in gather.request.sectors.iter().zip(resolutions).enumerate() {
             let header = gather.find_header(index, resolution);
             if resolution.is_complete() {
@@ -296,12 +300,12 @@ impl Member {
                 self.store_repaired_sector(sector, &Resolution::Empty(version), None);
                 continue;
             }
-            if self.repair.pending.contains(sector)
+            if self.recovery.repair.pending.contains(sector)
                 && let Some(shortage) = Shortage::find(gather, index, &self.record, self.sequence.stable())
             {
                 if earlier_shortages.is_empty() {
-                    self.repair.shortages.push(shortage);
-                    self.repair.deadline = Some(self.now);
+                    self.recovery.repair.shortages.push(shortage);
+                    self.recovery.repair.deadline = Some(self.now);
                 } else if let Some(first) = earlier_shortages.iter().find(|first| first.sector() == sector)
                     && let Some(proof) = first.confirm(&shortage)
                 {
@@ -319,16 +323,23 @@ impl Member {
     ) {
         let mut shards = ShardBatch::default();
         let receiver = (self.slot, self.sequence.stable());
-        encode_resolution(self.geometry, &self.code, receiver, (sector, resolution), header, &mut shards);
+        encode_resolution(
+            self.geometry,
+            &self.recovery.code,
+            receiver,
+            (sector, resolution),
+            header,
+            &mut shards,
+        );
         match self.store_committed(shards.get(self.geometry, 0), Origin::Repair) {
             Outcome::Stored => self.counters.repairs += 1,
             Outcome::Superseded if self.storage.is_intact(sector) => self.clear_damage(sector),
             _ => return,
         }
-        self.writer.is_ack_pending = true;
+        self.replication.request_ack();
         // A sector with a bad provisional cell keeps its backoff until that entry is resolved.
-        if !self.repair.contains(sector) {
-            self.repair.restart(self.now);
+        if !self.recovery.repair.contains(sector) {
+            self.recovery.repair.restart(self.now);
         }
     }
 
@@ -336,7 +347,7 @@ impl Member {
     fn give_up_sector(&mut self, proof: &LossProof, header: Option<&EncryptedHeader>) {
         let sector = proof.sector();
         let outcome = proof.version().map(|version| {
-            self.repair.remove_undecoded_writes(sector, version);
+            self.recovery.repair.remove_undecoded_writes(sector, version);
             self.store_committed(
                 SectorShards { sector, version, content: Content::MISSING, header },
                 Origin::Repair,
@@ -350,9 +361,9 @@ impl Member {
             .is_none()
         {
             // A range can have supplied a newer version, which the proof does not cover.
-            self.repair.mark_lost(proof);
+            self.recovery.repair.mark_lost(proof);
         }
-        self.writer.is_ack_pending = true;
-        self.repair.restart(self.now);
+        self.replication.request_ack();
+        self.recovery.repair.restart(self.now);
     }
 }

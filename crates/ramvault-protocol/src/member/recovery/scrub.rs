@@ -17,7 +17,7 @@ use crate::message::Body;
 use crate::{SectorIndex, Slot, Timestamp};
 
 #[derive(Default)]
-pub(in crate::member) struct Scrub {
+pub(super) struct Scrub {
     pub deadline: Option<Timestamp>,
     interval: Duration,
     /// The length of a pass. Position `p` belongs to slot `p % slot_count`, and covers range `p % range_count`.
@@ -39,7 +39,7 @@ impl Scrub {
 }
 
 /// The sectors that each slot should repair, from the part of a gather that has been decoded.
-pub(in crate::member) type ScrubFaults = BTreeMap<Slot, Vec<SectorIndex>>;
+pub(super) type ScrubFaults = BTreeMap<Slot, Vec<SectorIndex>>;
 
 impl Member {
     pub(in crate::member) fn start_scrub(&mut self) {
@@ -50,7 +50,8 @@ impl Member {
         let interval =
             (self.config.scrub_period / own_position_count.max(1)).max(self.config.min_scrub_interval);
         let deadline = Some(self.now + self.draw_jitter(interval));
-        self.scrub = Scrub { deadline, interval, position_count, own_position_count, ..Scrub::default() };
+        self.recovery.scrub =
+            Scrub { deadline, interval, position_count, own_position_count, ..Scrub::default() };
         if own_position_count > 0 {
             // A random start covers every range even if the slot restarts more often than a pass ends.
             let own_index = self.random.random_range(0..own_position_count);
@@ -59,20 +60,20 @@ impl Member {
     }
 
     fn set_scrub_index(&mut self, own_index: u32) {
-        self.scrub.own_index = own_index;
-        self.scrub.position = own_index * self.geometry.slot_count() as u32 + u32::from(self.slot.0);
+        self.recovery.scrub.own_index = own_index;
+        self.recovery.scrub.position = own_index * self.geometry.slot_count() as u32 + u32::from(self.slot.0);
     }
 
     pub(in crate::member) fn handle_scrub_timeout(&mut self) {
-        if !is_due(self.scrub.deadline, self.now) {
+        if !is_due(self.recovery.scrub.deadline, self.now) {
             return;
         }
-        self.scrub.deadline = Some(self.now + self.scrub.interval);
+        self.recovery.scrub.deadline = Some(self.now + self.recovery.scrub.interval);
         if self.is_voter() || self.has_copied_all_ranges() {
-            self.scrub.unchecked_range_count =
-                self.ranges.count().div_ceil(self.scrub.own_position_count.max(1));
+            self.recovery.scrub.unchecked_range_count =
+                self.ranges.count().div_ceil(self.recovery.scrub.own_position_count.max(1));
         }
-        if self.is_voter() && self.scrub.own_position_count > 0 && !self.has_gather(Purpose::Scrub) {
+        if self.is_voter() && self.recovery.scrub.own_position_count > 0 && !self.has_gather(Purpose::Scrub) {
             self.send_record_to_silent_slots();
             self.start_scrub_gather();
         }
@@ -80,14 +81,14 @@ impl Member {
 
     /// Needs no peer, so it also covers the ranges of a slot that answers but cannot finish its own gathers.
     pub(super) fn check_local_tags(&mut self) {
-        let range = self.scrub.next_local_range;
-        self.scrub.next_local_range = (range + 1) % self.ranges.count();
-        self.scrub.unchecked_range_count -= 1;
+        let range = self.recovery.scrub.next_local_range;
+        self.recovery.scrub.next_local_range = (range + 1) % self.ranges.count();
+        self.recovery.scrub.unchecked_range_count -= 1;
         self.report_bad_tags(&self.storage.list_bad_tags(&self.ranges.list_sectors(range)));
     }
 
     fn start_scrub_gather(&mut self) {
-        let sectors = self.ranges.list_sectors(self.scrub.position % self.ranges.count());
+        let sectors = self.ranges.list_sectors(self.recovery.scrub.position % self.ranges.count());
         let sources = self.record.get_occupied_slots();
         // Newer versions are not decoded, and `stable` stands still while a slot is down.
         self.start_gather(Purpose::Scrub, self.sequence.applied(), sectors, sources.into());
@@ -101,8 +102,8 @@ impl Member {
         faults: &mut ScrubFaults,
     ) -> Option<()> {
         for index in indexes {
-            let resolution = task.resolve_sector(&mut self.code, index, true)?;
-            for slot in task.gather.find_faulty_slots(&self.code, index, &resolution).iter() {
+            let resolution = task.resolve_sector(&mut self.recovery.code, index, true)?;
+            for slot in task.gather.find_faulty_slots(&self.recovery.code, index, &resolution).iter() {
                 faults.entry(slot).or_default().push(task.gather.request.sectors[index]);
             }
         }
@@ -115,12 +116,14 @@ impl Member {
         for (slot, sectors) in faults {
             self.send_to_slot(slot, Body::RepairHint { sectors });
         }
-        let next_position = (self.scrub.position + 1) % self.scrub.position_count;
+        let next_position = (self.recovery.scrub.position + 1) % self.recovery.scrub.position_count;
         let next_slot = Slot((next_position % self.geometry.slot_count() as u32) as u8);
         if next_slot == self.slot || gather.get_answered_slots().contains(next_slot) {
-            self.set_scrub_index((self.scrub.own_index + 1) % self.scrub.own_position_count);
+            self.set_scrub_index(
+                (self.recovery.scrub.own_index + 1) % self.recovery.scrub.own_position_count,
+            );
         } else {
-            self.scrub.position = next_position;
+            self.recovery.scrub.position = next_position;
             self.start_scrub_gather();
         }
     }

@@ -12,7 +12,7 @@ use crate::sector_set::SectorSet;
 use crate::{Destination, NodeKey, Record, SectorIndex, Slot};
 
 #[derive(Default)]
-pub(in crate::member) struct SuspectShards {
+pub(super) struct SuspectShards {
     /// Every sector that a hint has ever named.
     hinted: SectorSet,
     /// For each other slot, the sectors that its present member has repaired after a hint.
@@ -42,11 +42,11 @@ impl SuspectShards {
 impl Member {
     /// A candidate's own repair concerns no successor.
     pub(super) fn has_hinted_sector(&self, sectors: &[SectorIndex]) -> bool {
-        self.is_listed() && sectors.iter().any(|&sector| self.suspect_shards.hinted.contains(sector))
+        self.is_listed() && sectors.iter().any(|&sector| self.recovery.suspect_shards.hinted.contains(sector))
     }
 
     pub(in crate::member) fn record_peer_repair(&mut self, slot: Slot, sectors: &[SectorIndex]) {
-        let SuspectShards { peer_hinted, peer_unconfirmed, .. } = &mut self.suspect_shards;
+        let SuspectShards { peer_hinted, peer_unconfirmed, .. } = &mut self.recovery.suspect_shards;
         let candidates = peer_unconfirmed.iter_mut().filter(|((other, _), _)| *other == slot);
         for set in candidates.map(|(_, set)| set).chain([peer_hinted.entry(slot).or_default()]) {
             sectors
@@ -64,9 +64,10 @@ impl Member {
         slot: Slot,
         has_shards: bool,
     ) {
-        let SuspectShards { peer_hinted, peer_unconfirmed, .. } = &mut self.suspect_shards;
-        peer_unconfirmed
-            .retain(|&(_, other), _| self.candidates.iter().any(|held| held.identity.key == other));
+        let SuspectShards { peer_hinted, peer_unconfirmed, .. } = &mut self.recovery.suspect_shards;
+        peer_unconfirmed.retain(|&(_, other), _| {
+            self.membership.candidates().iter().any(|held| held.identity.key == other)
+        });
         let sectors = peer_unconfirmed
             .entry((slot, key))
             .or_insert_with(|| peer_hinted.get(&slot).filter(|_| has_shards).cloned().unwrap_or_default());
@@ -78,16 +79,18 @@ impl Member {
 
     /// Call it before each message of the candidate `key` is handled.
     pub(in crate::member) fn forward_repair_hints(&mut self, key: NodeKey, body: &Body) {
-        let SuspectShards { hinted, unconfirmed, peer_unconfirmed, .. } = &mut self.suspect_shards;
+        let SuspectShards { hinted, unconfirmed, peer_unconfirmed, .. } = &mut self.recovery.suspect_shards;
         match body {
             Body::Prefill(request) if request.slot == self.slot => {
-                unconfirmed.retain(|&other, _| self.candidates.iter().any(|held| held.identity.key == other));
+                unconfirmed.retain(|&other, _| {
+                    self.membership.candidates().iter().any(|held| held.identity.key == other)
+                });
                 // A successor that has a position is back after its hold expired, and may have missed any hint.
                 let has_shards = request.position.is_some();
                 let sectors = unconfirmed.entry(key).or_insert_with(|| {
                     let mut sectors = SectorSet::default();
                     for sector in hinted.iter_from(SectorIndex(0)) {
-                        if has_shards || self.repair.contains(sector) {
+                        if has_shards || self.recovery.repair.contains(sector) {
                             sectors.insert(sector);
                         }
                     }

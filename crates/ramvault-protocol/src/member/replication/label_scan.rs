@@ -10,16 +10,16 @@ use crate::{Destination, NodeKey, SectorIndex};
 impl Member {
     /// The conditions are those of a read, because the reply counts as this member's answer for every sector.
     pub(in crate::member) fn handle_label_scan(&mut self, owner_key: NodeKey, scan: LabelScan) {
-        self.writer.last_message_time = self.now;
+        self.replication.writer.last_message_time = self.now;
         if scan.sectors.len() > MAX_SCAN_SECTORS {
             return self.counters.refused_messages += 1;
         }
         self.raise_commit(scan.position);
         if !self.is_voter() || self.is_sealed() || self.sequence.last() < scan.position {
-            self.writer.is_ack_pending = true;
+            self.replication.writer.is_ack_pending = true;
             return;
         }
-        let versions = self.storage.labels.encode_written_versions(scan.sectors.clone());
+        let versions = self.storage.labels().encode_written_versions(scan.sectors.clone());
         let digest = versions.as_deref().map(compute_digest);
         let mut labels = SecretBytes::default();
         if let Some(versions) = versions.filter(|_| scan.needs_headers) {
@@ -28,7 +28,7 @@ impl Member {
             for (sector, version) in scan.sectors.map(SectorIndex).zip(versions.as_chunks::<8>().0) {
                 labels.extend_from_slice(version);
                 if *version != [0; 8] {
-                    labels.extend_from_slice(self.storage.headers.get(sector).unwrap_or(&NO_HEADER));
+                    labels.extend_from_slice(self.storage.headers().get(sector).unwrap_or(&NO_HEADER));
                 }
             }
         }

@@ -4,7 +4,7 @@ use ramvault_codec::{ErasureCode, SecretBytes};
 
 use crate::gather::{Gather, Resolution};
 use crate::member::Member;
-use crate::member::storage::cell::CellValue;
+use crate::member::storage::CellValue;
 use crate::message::{Body, Fetch, MAX_FETCH_SECTORS};
 use crate::{Content, Destination, NodeKey, SectorIndex, ShardBatch, Version};
 
@@ -20,11 +20,11 @@ pub(in crate::member) enum ReplyKind {
 
 impl Member {
     /// Returns the committed writes of `sectors`. A damaged cell gets its version and label from the copy.
-    pub(in crate::member) fn read_shards(&mut self, sectors: &[SectorIndex], kind: ReplyKind) -> ShardBatch {
+    pub(super) fn read_shards(&mut self, sectors: &[SectorIndex], kind: ReplyKind) -> ShardBatch {
         let has_shards = matches!(kind, ReplyKind::Shards | ReplyKind::ShardsAndHeader);
         let prefix_bytes = match kind {
             ReplyKind::Shards | ReplyKind::ShardsAndHeader => self.geometry.shard_bytes(),
-            ReplyKind::LabelAndHeader => self.storage.labels.label_bytes(),
+            ReplyKind::LabelAndHeader => self.storage.labels().label_bytes(),
             ReplyKind::Header => 0,
         };
         let (mut shards, damaged) = self.storage.read_table(sectors, prefix_bytes, kind != ReplyKind::Shards);
@@ -33,7 +33,7 @@ impl Member {
             if shards.is_intact(index) {
                 continue;
             }
-            if let Some((version, label)) = self.storage.labels.get(sector) {
+            if let Some((version, label)) = self.storage.labels().get(sector) {
                 match (kind, label) {
                     (ReplyKind::Header, Content::Data { .. }) => {
                         shards.replace_item(index, version, Content::MISSING)
@@ -47,10 +47,10 @@ impl Member {
             }
             // A tombstone needs no body, so its read need not wait for a silent member.
             if kind == ReplyKind::Shards {
-                shards.set_header(index, self.storage.headers.get(sector));
+                shards.set_header(index, self.storage.headers().get(sector));
             }
             // The proof does not cover the label.
-            if has_shards && self.repair.is_lost(sector) {
+            if has_shards && self.recovery.is_lost(sector) {
                 shards.mark_lost(index);
             }
         }

@@ -1,7 +1,112 @@
 //! The owner's data path: its writes, the log's watermarks, and the replies to its reads.
 
-pub(super) mod label_scan;
-pub(super) mod labels;
-pub(super) mod reply_hold;
-pub(super) mod sequence;
-pub(super) mod writes;
+mod label_scan;
+mod labels;
+mod reads;
+mod reply_hold;
+mod sequence;
+mod writes;
+
+use std::collections::VecDeque;
+
+pub(super) use self::labels::ReplyKind;
+use self::reply_hold::ReplyHold;
+pub(super) use self::sequence::Sequence;
+use self::writes::WriterLink;
+use super::Member;
+use crate::message::Fetch;
+use crate::{Message, NodeKey, Timestamp, Version};
+
+pub(super) struct Replication {
+    writer: WriterLink,
+    /// The owner's reads that wait for catch-up, oldest first, each with its reply's kind.
+    deferred_reads: VecDeque<(Fetch, ReplyKind)>,
+    reply_hold: ReplyHold,
+    is_owner_connected: bool,
+    /// The last owner that has said that it closed the volume.
+    detached_owner: Option<NodeKey>,
+    /// Whether any owner has reported an online migration.
+    is_migration_source: bool,
+}
+
+impl Replication {
+    pub fn new(now: Timestamp) -> Self {
+        Self {
+            writer: WriterLink::new(now),
+            deferred_reads: VecDeque::new(),
+            reply_hold: ReplyHold::default(),
+            is_owner_connected: true,
+            detached_owner: None,
+            is_migration_source: false,
+        }
+    }
+
+    pub fn enter_segment(&mut self, now: Timestamp) {
+        self.writer = WriterLink::new(now);
+        self.deferred_reads.clear();
+    }
+
+    /// Makes the next `poll_transmit` report this member's progress to the owner.
+    pub fn request_ack(&mut self) {
+        self.writer.is_ack_pending = true;
+    }
+
+    /// Returns when the owner last sent a message, or else when the segment began.
+    pub fn last_message_time(&self) -> Timestamp {
+        self.writer.last_message_time
+    }
+
+    /// Returns true if the writer is in contact, and has claimed no entry above `frontier` as sent.
+    pub fn may_deliver_after(&self, frontier: Version) -> bool {
+        self.writer.stamp > 0 && self.writer.sent_through <= frontier
+    }
+
+    pub fn has_deferred_read(&self) -> bool {
+        !self.deferred_reads.is_empty()
+    }
+
+    /// Call it for each `message` that enters the outbox.
+    pub fn record_queued_message(&mut self, message: &Message) {
+        self.reply_hold.outbox_version = self.reply_hold.outbox_version.or(message.get_shard_version());
+    }
+
+    /// Returns the highest `applied` that the member may report while a reply with shards is queued.
+    pub fn get_held_version(&self) -> Option<Version> {
+        self.reply_hold.get_version()
+    }
+
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.reply_hold.deadline
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.reply_hold.deadline.take_if(|deadline| *deadline <= now);
+    }
+
+    pub fn is_owner_connected(&self) -> bool {
+        self.is_owner_connected
+    }
+
+    pub fn detached_owner(&self) -> Option<NodeKey> {
+        self.detached_owner
+    }
+
+    pub fn record_detach(&mut self, owner_key: NodeKey) {
+        self.detached_owner = Some(owner_key);
+    }
+
+    pub fn is_migration_source(&self) -> bool {
+        self.is_migration_source
+    }
+
+    pub fn record_export(&mut self) {
+        self.is_migration_source = true;
+    }
+}
+
+impl Member {
+    /// Tells the member whether the owner in its record has a session. Members only report it to signers.
+    pub fn set_owner_connected(&mut self, is_connected: bool) {
+        self.replication.is_owner_connected = is_connected;
+    }
+}

@@ -13,7 +13,7 @@ const MAX_BLOCKING_TIME: Duration = Duration::from_secs(3);
 
 /// Each version is a [`Message::get_shard_version`](crate::Message::get_shard_version).
 #[derive(Default)]
-pub(in crate::member) struct ReplyHold {
+pub(super) struct ReplyHold {
     /// That of the oldest reply since the outbox was last empty.
     pub outbox_version: Option<Version>,
     /// That of the oldest reply in the transport's queues.
@@ -32,7 +32,7 @@ impl ReplyHold {
 
 impl Member {
     pub fn has_queued_reply(&self) -> bool {
-        self.reply_hold.queued_version.is_some()
+        self.replication.reply_hold.queued_version.is_some()
     }
 
     /// Takes the shard version of the oldest reply that waits for a full socket. Call it after sending a reply with
@@ -43,7 +43,11 @@ impl Member {
         self.now = now;
         let timeout = if self.has_spare_pressure() { self.config.status_timeout } else { MAX_BLOCKING_TIME };
         let is_blocking = version.is_some_and(|version| version < self.sequence.applied());
-        let since = self.reply_hold.blocking_since.filter(|_| version == self.reply_hold.queued_version);
+        let since = self
+            .replication
+            .reply_hold
+            .blocking_since
+            .filter(|_| version == self.replication.reply_hold.queued_version);
         let blocking_since = is_blocking.then(|| since.unwrap_or(now));
         let has_expired = blocking_since.is_some_and(|since| since + timeout <= now);
         let deadline = Some(now + self.config.retry_timeout).filter(|_| is_blocking && !has_expired);
@@ -56,12 +60,20 @@ impl Member {
     }
 
     /// Reports the `applied` that `change` releases.
-    pub(in crate::member) fn change_reply_hold(&mut self, change: impl FnOnce(&mut ReplyHold)) {
-        let old_version = self.reply_hold.get_version().filter(|&version| version < self.sequence.applied());
-        change(&mut self.reply_hold);
-        if old_version.is_some() && old_version != self.reply_hold.get_version() {
-            self.writer.is_ack_pending = true;
+    fn change_reply_hold(&mut self, change: impl FnOnce(&mut ReplyHold)) {
+        let old_version =
+            self.replication.reply_hold.get_version().filter(|&version| version < self.sequence.applied());
+        change(&mut self.replication.reply_hold);
+        if old_version.is_some() && old_version != self.replication.reply_hold.get_version() {
+            self.replication.writer.is_ack_pending = true;
             self.finish_input();
+        }
+    }
+
+    /// Call it when the caller has taken every reply from the outbox.
+    pub(in crate::member) fn release_outbox_hold(&mut self) {
+        if self.replication.reply_hold.outbox_version.is_some() {
+            self.change_reply_hold(|hold| hold.outbox_version = None);
         }
     }
 }

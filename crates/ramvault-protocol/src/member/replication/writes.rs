@@ -8,10 +8,10 @@ use crate::{
 };
 
 /// What the owner has sent in this segment.
-pub(in crate::member) struct WriterLink {
+pub(super) struct WriterLink {
     pub last_message_time: Timestamp,
-    stamp: u64,
-    sent_through: Version,
+    pub stamp: u64,
+    pub sent_through: Version,
     is_version_5: bool,
     /// One acknowledgment covers a whole batch of inputs.
     pub is_ack_pending: bool,
@@ -27,26 +27,21 @@ impl WriterLink {
             is_ack_pending: false,
         }
     }
-
-    /// Returns true if the writer is in contact, and has claimed no entry above `frontier` as sent.
-    pub fn may_deliver_after(&self, frontier: Version) -> bool {
-        self.stamp > 0 && self.sent_through <= frontier
-    }
 }
 
 impl Member {
     /// A hint that a part of a message from the owner arrived at `time`. On a slow link, one message can outlast
     /// `orphan_timeout`, and a seal would only make the owner send it again.
     pub fn record_partial_message(&mut self, time: Timestamp) {
-        self.writer.last_message_time = self.writer.last_message_time.max(time);
+        self.replication.writer.last_message_time = self.replication.writer.last_message_time.max(time);
     }
 
     pub(in crate::member) fn handle_write(&mut self, write: Write) {
-        self.writer.last_message_time = self.now;
-        self.writer.is_ack_pending = true;
-        self.writer.stamp = self.writer.stamp.max(write.stamp);
-        self.writer.sent_through = self.writer.sent_through.max(write.sent_through);
-        self.writer.is_version_5 = write.is_version_5;
+        self.replication.writer.last_message_time = self.now;
+        self.replication.writer.is_ack_pending = true;
+        self.replication.writer.stamp = self.replication.writer.stamp.max(write.stamp);
+        self.replication.writer.sent_through = self.replication.writer.sent_through.max(write.sent_through);
+        self.replication.writer.is_version_5 = write.is_version_5;
         self.raise_commit(write.commit);
         // The entries reuse the memory of the removed spares while it is in the CPU's cache.
         self.raise_stable(write.stable);
@@ -62,7 +57,7 @@ impl Member {
     /// acknowledgment it would release their lines.
     fn refuses_writes(&self) -> bool {
         let is_recovered_home = self.geometry.has_spares() && self.record.majority_segment > Segment(0);
-        self.is_sealed() || (self.writer.is_version_5 && is_recovered_home)
+        self.is_sealed() || (self.replication.writer.is_version_5 && is_recovered_home)
     }
 
     fn store_entry(&mut self, Entry { version, shards }: &Entry) {
@@ -129,31 +124,31 @@ impl Member {
 
     pub(in crate::member) fn raise_stable(&mut self, stable: Version) {
         self.sequence.raise_stable(stable);
-        self.storage.spares.remove_through(self.sequence.stable());
+        self.storage.remove_spares_through(self.sequence.stable());
     }
 
     /// Builds the acknowledgment at the last moment, so that it never claims "unsealed" after a promise.
     pub(in crate::member) fn take_ack(&mut self) -> Option<Transmit> {
-        if !std::mem::take(&mut self.writer.is_ack_pending) || !self.is_listed() {
+        if !std::mem::take(&mut self.replication.writer.is_ack_pending) || !self.is_listed() {
             return None;
         }
         let body = if self.refuses_writes() {
             Body::Sealed
         } else {
             let gap_start = self.sequence.frontier().next();
-            let gap_end = self.sequence.find_gap_end().unwrap_or(self.writer.sent_through);
+            let gap_end = self.sequence.find_gap_end().unwrap_or(self.replication.writer.sent_through);
             let mut progress = self.get_progress();
             if self.awaits_read_quorum() {
                 // All members together may be too few to decode a new entry, so no signer may count it.
                 progress.last = progress.last.min(self.record.start);
             }
             Body::Ack(Ack {
-                stamp: self.writer.stamp,
+                stamp: self.replication.writer.stamp,
                 progress,
                 gap: (gap_start <= gap_end).then_some((gap_start, gap_end)),
                 is_spare_memory_full: Cap::SpareLimit.mark_if(self.storage.spare_count() >= self.spare_limit),
                 counts_shards: true,
-                header_coverage: self.storage.headers.get_coverage(),
+                header_coverage: self.storage.headers().get_coverage(),
                 expects_seal: self.expects_planned_seal(),
             })
         };

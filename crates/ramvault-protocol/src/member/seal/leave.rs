@@ -21,7 +21,7 @@ pub struct LeaveRefusal {
     pub required_count: usize,
 }
 
-pub(in crate::member) struct LeaveRequest {
+pub(super) struct LeaveRequest {
     required_count: usize,
     /// This member's slot, and those that leave with it.
     leaving_slots: SlotSet,
@@ -60,10 +60,10 @@ impl Member {
     fn add_leave_request(&mut self, margin: u8, co_leaving_slots: SlotSet, needs_successor: bool) {
         // A request that has expired unnoticed must not pass on its tag check.
         if !self.has_current_leave_request() {
-            self.tag_check = None;
+            self.seal.tag_check = None;
         }
-        let previous = self.reasons.leave.take();
-        self.reasons.leave = Some(LeaveRequest {
+        let previous = self.seal.reasons.leave.take();
+        self.seal.reasons.leave = Some(LeaveRequest {
             required_count: self.geometry.read_quorum() + usize::from(margin),
             leaving_slots: co_leaving_slots.union([self.slot].into_iter().collect()),
             needs_successor,
@@ -76,40 +76,40 @@ impl Member {
     }
 
     pub(in crate::member) fn has_current_leave_request(&self) -> bool {
-        self.reasons.leave.as_ref().is_some_and(|request| self.now < request.expiry_time)
+        self.seal.reasons.leave.as_ref().is_some_and(|request| self.now < request.expiry_time)
     }
 
     pub(in crate::member) fn expects_planned_seal(&self) -> bool {
         self.has_current_leave_request()
-            || self.candidates.iter().any(|candidate| candidate.slot == self.slot)
+            || self.membership.candidates().iter().any(|candidate| candidate.slot == self.slot)
     }
 
     /// A handover needs no probe until a successor is ready.
-    pub(super) fn has_leave_reason(&self) -> bool {
+    pub(in crate::member) fn has_leave_reason(&self) -> bool {
         self.may_vacate_slot()
-            || (self.reasons.leave.is_some() && self.list_ready_slots().contains(self.slot))
+            || (self.seal.reasons.leave.is_some() && self.list_ready_slots().contains(self.slot))
     }
 
-    pub(in crate::member) fn may_vacate_slot(&self) -> bool {
-        self.reasons.leave.as_ref().is_some_and(|request| !request.needs_successor)
+    pub(super) fn may_vacate_slot(&self) -> bool {
+        self.seal.reasons.leave.as_ref().is_some_and(|request| !request.needs_successor)
     }
 
     /// Returns the peers that have checked all their tags for this request, once that check has ended.
     pub(super) fn get_checked_slots(&self) -> Option<SlotSet> {
-        self.tag_check.as_ref()?.get_result()
+        self.seal.tag_check.as_ref()?.get_result()
     }
 
     /// Returns true if the tag check has ended, and otherwise makes sure that it runs on the other `voters`.
     pub(super) fn require_tag_check(&mut self, voters: SlotSet) -> bool {
-        if self.tag_check.is_none() {
+        if self.seal.tag_check.is_none() {
             self.start_tag_check(voters.intersection(self.get_other_slots()));
         }
         self.get_checked_slots().is_some()
     }
 
     /// A finished check permits only the proposal that follows it, because cells can change during any delay.
-    pub(in crate::member) fn discard_finished_tag_check(&mut self) {
-        self.tag_check.take_if(|check| check.get_result().is_some());
+    pub(super) fn discard_finished_tag_check(&mut self) {
+        self.seal.tag_check.take_if(|check| check.get_result().is_some());
     }
 
     /// Returns true if the request and its tag check are still current, and `undamaged_voters` have the margin.
@@ -119,19 +119,19 @@ impl Member {
     }
 
     pub(in crate::member) fn get_leave_refusal(&self) -> Option<LeaveRefusal> {
-        self.reasons.leave.as_ref()?.refusal
+        self.seal.reasons.leave.as_ref()?.refusal
     }
 
     pub(super) fn expire_leave_request(&mut self) {
-        self.reasons.leave.take_if(|request| request.expiry_time <= self.now);
+        self.seal.reasons.leave.take_if(|request| request.expiry_time <= self.now);
         if !self.may_vacate_slot() {
-            self.tag_check = None;
+            self.seal.tag_check = None;
         }
     }
 
     /// Returns a refusal if this member asks to leave, and `undamaged_voters` lack the margin.
     pub(super) fn find_leave_refusal(&self, undamaged_voters: SlotSet) -> Option<LeaveRefusal> {
-        let &LeaveRequest { required_count, leaving_slots, .. } = self.reasons.leave.as_ref()?;
+        let &LeaveRequest { required_count, leaving_slots, .. } = self.seal.reasons.leave.as_ref()?;
         let voters =
             self.get_checked_slots().map_or(undamaged_voters, |slots| slots.intersection(undamaged_voters));
         let voter_count = voters.difference(leaving_slots).len();
@@ -141,7 +141,7 @@ impl Member {
     /// Returns true if this member asks to leave, and `undamaged_voters` have the margin.
     pub(super) fn check_leave(&mut self, undamaged_voters: SlotSet) -> bool {
         let refusal = self.find_leave_refusal(undamaged_voters);
-        let Some(request) = &mut self.reasons.leave else { return false };
+        let Some(request) = &mut self.seal.reasons.leave else { return false };
         request.refusal = refusal;
         if refusal.is_some() {
             self.discard_finished_tag_check();

@@ -10,7 +10,7 @@ use crate::{Destination, Lifecycle, LifecycleHistory, NodeKey, Record, Timestamp
 const REQUEST_LIFETIME: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
-pub(in crate::member) struct LifecycleRequest {
+pub(super) struct LifecycleRequest {
     pub lifecycle: Lifecycle,
     expiry_time: Timestamp,
 }
@@ -27,21 +27,21 @@ impl Member {
         let expiry_time = challenge.min(self.now) + REQUEST_LIFETIME;
         if !self.record.lifecycle.can_change_to(lifecycle, self.record.format) {
             self.counters.refused_messages += 1;
-        } else if self.reasons.lifecycle.map_or(self.now, |pending| pending.expiry_time) < expiry_time
-            && self.reasons.lifecycle.replace(LifecycleRequest { lifecycle, expiry_time }).is_none()
+        } else if self.seal.reasons.lifecycle.map_or(self.now, |pending| pending.expiry_time) < expiry_time
+            && self.seal.reasons.lifecycle.replace(LifecycleRequest { lifecycle, expiry_time }).is_none()
         {
             self.add_request();
         }
     }
 
     pub(super) fn expire_lifecycle_request(&mut self) {
-        self.reasons.lifecycle.take_if(|request| request.expiry_time <= self.now);
+        self.seal.reasons.lifecycle.take_if(|request| request.expiry_time <= self.now);
     }
 
     /// A new owner wins: it was promised the old lifecycle, and its writes would outdate a copy.
     pub(super) fn apply_lifecycle_request(&mut self, record: &mut Record) {
         self.expire_lifecycle_request();
-        if let Some(request) = self.reasons.lifecycle.filter(|_| record.owner == self.record.owner) {
+        if let Some(request) = self.seal.reasons.lifecycle.filter(|_| record.owner == self.record.owner) {
             record.lifecycle = request.lifecycle;
             record.history = match (self.record.lifecycle, request.lifecycle) {
                 (Lifecycle::Importing { source }, Lifecycle::Active) => {

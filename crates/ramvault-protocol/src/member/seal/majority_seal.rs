@@ -6,7 +6,7 @@ use crate::member::evidence::MajorityProof;
 use crate::{Record, RecordFormat, RecoverError, RecoverOrder, Release, SlotSet, Timestamp, Version};
 
 /// A [`RecoverOrder`] for the current segment.
-pub(in crate::member) struct RecoveryRequest {
+pub(super) struct RecoveryRequest {
     dead_slots: SlotSet,
     expiry_time: Timestamp,
 }
@@ -33,7 +33,7 @@ impl Member {
         }
         let find_slot = |&key| self.record.find_slot(key).ok_or(RecoverError::UnknownMember { key });
         let dead_slots = order.dead_keys.iter().map(find_slot).collect::<Result<_, _>>()?;
-        self.reasons.recovery = Some(RecoveryRequest { dead_slots, expiry_time });
+        self.seal.reasons.recovery = Some(RecoveryRequest { dead_slots, expiry_time });
         self.add_request();
         Ok(())
     }
@@ -56,12 +56,12 @@ impl Member {
     /// Returns the slots whose members a majority seal may remove. With spares it loses every sector at rest, so
     /// only an operator may decide that.
     fn list_removable_slots(&self) -> SlotSet {
-        let request = self.reasons.recovery.as_ref().filter(|request| self.now < request.expiry_time);
+        let request = self.seal.reasons.recovery.as_ref().filter(|request| self.now < request.expiry_time);
         let ordered_slots = request.map(|request| request.dead_slots).unwrap_or_default();
         if self.geometry.has_spares() {
             ordered_slots
         } else {
-            ordered_slots.union(self.reasons.exited_slots)
+            ordered_slots.union(self.seal.reasons.exited_slots)
         }
     }
 
@@ -70,7 +70,7 @@ impl Member {
     pub(in crate::member) fn may_lose_headerless_write(&self, version: Version) -> bool {
         self.geometry.has_spares()
             || version <= self.record.start
-            || (version <= self.sequence.commit() && self.is_owner_connected)
+            || (version <= self.sequence.commit() && self.replication.is_owner_connected())
     }
 
     pub(super) fn find_majority_proof(&self, probe: &ProbeResult) -> Option<MajorityProof> {
@@ -101,7 +101,7 @@ impl Member {
         };
         proof.vacate_slots(&mut record);
         // Without spares, a majority decodes every sector.
-        for (slot, joiner, domain) in self.reasons.iter_joiners(self.now, self.geometry.has_spares()) {
+        for (slot, joiner, domain) in self.seal.reasons.iter_joiners(self.now, self.geometry.has_spares()) {
             if record.slots[slot.index()].member.is_none()
                 && record.find_slot(joiner.key).is_none()
                 && self.claim_domain(&mut record, slot, domain)

@@ -12,7 +12,7 @@ const ATTACH_LIFETIME: Duration = Duration::from_secs(3);
 
 /// A signer's request to become the owner.
 #[derive(Clone, Copy)]
-pub(in crate::member) struct OwnerRequest {
+pub(super) struct OwnerRequest {
     pub owner: Owner,
     lifecycle: Lifecycle,
     expiry_time: Timestamp,
@@ -26,15 +26,12 @@ impl OwnerRequest {
 }
 
 impl Member {
-    /// Tells the member whether the owner in its record has a session. Members only report it to signers.
-    pub fn set_owner_connected(&mut self, is_connected: bool) {
-        self.is_owner_connected = is_connected;
-    }
-
     pub(in crate::member) fn handle_inquiry(&mut self, key: NodeKey, should_check_peers: bool) {
-        let is_owner_idle = self.writer.last_message_time + self.config.orphan_timeout <= self.now;
-        if let Some(owner) =
-            self.record.owner.filter(|_| (is_owner_idle || should_check_peers) && self.is_owner_connected)
+        let is_owner_idle = self.replication.last_message_time() + self.config.orphan_timeout <= self.now;
+        if let Some(owner) = self
+            .record
+            .owner
+            .filter(|_| (is_owner_idle || should_check_peers) && self.replication.is_owner_connected())
         {
             // An unanswered message makes the transport find out whether the owner's machine is still there.
             self.send(Destination::Node(owner.key), Body::GetRecord);
@@ -42,16 +39,18 @@ impl Member {
         let (mut lacks_quorum, mut has_peer_quorum) = (false, false);
         if should_check_peers {
             // On an idle array, silence may date from a partition that healed long ago.
-            let series = self.peer_check_times.filter(|&(_, last)| self.now < last + ATTACH_LIFETIME);
+            let series = self.seal.peer_check_times.filter(|&(_, last)| self.now < last + ATTACH_LIFETIME);
             let first = series.map_or(self.now, |(first, _)| first);
-            self.peer_check_times = Some((first, self.now));
+            self.seal.peer_check_times = Some((first, self.now));
             // The owner needs no links between the members, so a standby must not fence one that still uses them.
-            let is_in_use =
-                self.owner_quorum_time.is_some_and(|time| first <= time && self.now < time + ATTACH_LIFETIME);
+            let is_in_use = self
+                .seal
+                .owner_quorum_time
+                .is_some_and(|time| first <= time && self.now < time + ATTACH_LIFETIME);
             lacks_quorum =
                 !is_in_use && first + self.config.vacancy_timeout <= self.now && self.guess_lacks_quorum();
             let peers = self.get_other_slots();
-            let voter_count = std::mem::take(&mut self.linked_voters).intersection(peers).len() + 1;
+            let voter_count = std::mem::take(&mut self.seal.linked_voters).intersection(peers).len() + 1;
             // Only a voter can propose the seal of an attach.
             has_peer_quorum =
                 self.is_voter() && series.is_some() && voter_count >= self.geometry.read_quorum();
@@ -62,7 +61,7 @@ impl Member {
     }
 
     pub(in crate::member) fn forward_owner_query(&mut self, standby: NodeKey, stamp: u64) {
-        if let Some(owner) = self.record.owner.filter(|_| self.is_owner_connected) {
+        if let Some(owner) = self.record.owner.filter(|_| self.replication.is_owner_connected()) {
             self.send(Destination::Node(owner.key), Body::OwnerQuery(OwnerQuery { standby, stamp }));
         }
     }
@@ -83,7 +82,7 @@ impl Member {
             return;
         }
         self.expire_owner_request();
-        match &mut self.reasons.owner {
+        match &mut self.seal.reasons.owner {
             Some(pending) if pending.owner == request.owner => {
                 pending.expiry_time = pending.expiry_time.max(request.expiry_time);
             }
@@ -96,14 +95,14 @@ impl Member {
     }
 
     pub(super) fn expire_owner_request(&mut self) {
-        self.reasons.owner.take_if(|request| !request.is_valid(&self.record, self.now));
+        self.seal.reasons.owner.take_if(|request| !request.is_valid(&self.record, self.now));
     }
 
     fn send_presence(&mut self, key: NodeKey, lacks_quorum: bool, has_peer_quorum: bool) {
         let presence = Presence {
             progress: self.get_progress(),
             challenge: self.now,
-            is_owner_connected: self.record.owner.is_some() && self.is_owner_connected,
+            is_owner_connected: self.record.owner.is_some() && self.replication.is_owner_connected(),
             lacks_quorum,
             is_spare_memory_full: self.storage.spare_count() >= self.spare_limit,
             has_peer_quorum: Some(has_peer_quorum),

@@ -36,7 +36,7 @@ pub(in crate::member) struct FilledCandidate {
 
 /// Authenticated requests that wait for a record.
 #[derive(Default)]
-pub(in crate::member) struct Reasons {
+pub(super) struct Reasons {
     pub owner: Option<OwnerRequest>,
     pub leave: Option<LeaveRequest>,
     pub lifecycle: Option<LifecycleRequest>,
@@ -153,12 +153,12 @@ impl Member {
             self.record.slots.get(slot.index()).filter(|occupancy| occupancy.join_segment == replaces);
         let Some(occupancy) = occupancy else { return self.counters.refused_messages += 1 };
         if has_seen_exit {
-            self.reasons.exited_slots.insert(slot);
+            self.seal.reasons.exited_slots.insert(slot);
         }
         let has_margin = margin > 0 && occupancy.member.is_some();
         let required_count = if has_margin { self.geometry.read_quorum() + usize::from(margin) } else { 0 };
         let request = JoinRequest { joiner, domain, replaces, required_count, last_received: self.now };
-        if self.reasons.joins.insert(slot, request).is_none() {
+        if self.seal.reasons.joins.insert(slot, request).is_none() {
             self.add_request();
             self.restart_waiting_probe();
         }
@@ -167,7 +167,7 @@ impl Member {
     /// Returns true if a join is pending, and another member has just stopped answering. Its joiner is likely to
     /// follow, and would otherwise need its own seal, and the ranges that it has missed (`journal/join-seal.md`).
     pub(super) fn expects_further_join(&self, probe: &ProbeResult) -> bool {
-        let Reasons { joins, owner, .. } = &self.reasons;
+        let Reasons { joins, owner, .. } = &self.seal.reasons;
         let mut unanswered = self.record.get_occupied_slots().difference(probe.answered).iter();
         !joins.is_empty()
             && owner.is_none()
@@ -178,7 +178,7 @@ impl Member {
     /// Returns true if a leave or a join needs more than `undamaged_voters`.
     pub(super) fn lacks_margin(&self, undamaged_voters: SlotSet) -> bool {
         self.find_leave_refusal(undamaged_voters).is_some()
-            || self.reasons.joins.values().any(|join| undamaged_voters.len() < join.required_count)
+            || self.seal.reasons.joins.values().any(|join| undamaged_voters.len() < join.required_count)
     }
 
     /// Asks for a record with `min_release`. The caller has checked the release key's signature.
@@ -186,17 +186,33 @@ impl Member {
     pub fn request_min_release(&mut self, now: Timestamp, min_release: Release) {
         self.now = now;
         let is_satisfied = self.record.iter_members().all(|(_, member)| member.release >= min_release);
-        if is_satisfied && min_release > self.reasons.min_release.unwrap_or(self.record.min_release) {
-            self.reasons.min_release = Some(min_release);
+        if is_satisfied && min_release > self.seal.reasons.min_release.unwrap_or(self.record.min_release) {
+            self.seal.reasons.min_release = Some(min_release);
+            self.add_request();
+        }
+    }
+
+    /// Records that the host of a candidate saw the member of `slot` exit.
+    pub(in crate::member) fn add_exited_slot(&mut self, slot: Slot) {
+        if !self.seal.reasons.exited_slots.contains(slot) {
+            self.seal.reasons.exited_slots.insert(slot);
+            self.add_request();
+        }
+    }
+
+    /// `is_needed` tells that the record lacks this member's current domain.
+    pub(in crate::member) fn set_domain_update(&mut self, is_needed: bool) {
+        self.seal.reasons.has_domain_update = is_needed;
+        if is_needed {
             self.add_request();
         }
     }
 
     pub(in crate::member) fn add_request(&mut self) {
-        self.reasons.since.get_or_insert(self.now);
+        self.seal.reasons.since.get_or_insert(self.now);
         if !self.is_sealed() {
             // The backoff of probes that found no reason must not delay a new one.
-            self.proposer.hold_until = self.proposer.hold_until.min(self.now);
+            self.seal.proposer.hold_until = self.seal.proposer.hold_until.min(self.now);
         }
     }
 
@@ -208,9 +224,9 @@ impl Member {
     pub(super) fn find_reason_time(&self) -> Option<Timestamp> {
         let has_provisional = self.storage.provisional_count() > 0;
         find_earliest([
-            self.reasons.since,
-            self.acceptor.sealed_since,
-            has_provisional.then(|| self.writer.last_message_time + self.config.orphan_timeout),
+            self.seal.reasons.since,
+            self.seal.acceptor.sealed_since,
+            has_provisional.then(|| self.replication.last_message_time() + self.config.orphan_timeout),
         ])
     }
 
@@ -219,10 +235,10 @@ impl Member {
     /// After a stalled level it does, because only a record that removes those members can be forced.
     pub(super) fn must_wait_for_probe(&self, probe: &ProbeResult) -> bool {
         let unanswered = self.record.get_occupied_slots().difference(probe.answered);
-        let is_removal_possible = unanswered
-            .iter()
-            .any(|slot| self.reasons.joins.contains_key(&slot) || self.reasons.swap_slots.contains(slot));
-        let is_urgent = self.reasons.owner.is_some() && self.acceptor.level_failure_count == 0;
+        let is_removal_possible = unanswered.iter().any(|slot| {
+            self.seal.reasons.joins.contains_key(&slot) || self.seal.reasons.swap_slots.contains(slot)
+        });
+        let is_urgent = self.seal.reasons.owner.is_some() && self.seal.acceptor.level_failure_count == 0;
         !probe.has_waited && !is_urgent && is_removal_possible
     }
 
@@ -230,30 +246,31 @@ impl Member {
     pub(super) fn confirm_reasons(&mut self, probe: &ProbeResult) -> bool {
         let now = self.now;
         // A read quorum has answered, so the members that the order names may be alive.
-        self.reasons.recovery = None;
+        self.seal.reasons.recovery = None;
         self.expire_owner_request();
         self.expire_leave_request();
         self.expire_lifecycle_request();
-        self.reasons.joins.retain(|&slot, join| {
+        self.seal.reasons.joins.retain(|&slot, join| {
             !probe.answered.contains(slot)
                 && probe.undamaged_voters.len() >= join.required_count
                 && now < join.last_received + JOIN_LIFETIME
         });
-        self.reasons.swap_slots =
-            self.collect_swap_promises(self.reasons.swap_slots.difference(probe.answered));
+        self.seal.reasons.swap_slots =
+            self.collect_swap_promises(self.seal.reasons.swap_slots.difference(probe.answered));
         let record = &self.record;
-        self.reasons
+        self.seal
+            .reasons
             .min_release
             .take_if(|release| record.iter_members().any(|(_, member)| member.release < *release));
-        if !self.reasons.has_request() && !self.has_leave_reason() {
-            self.reasons.since = None;
+        if !self.seal.reasons.has_request() && !self.has_leave_reason() {
+            self.seal.reasons.since = None;
         }
         let has_orphans = self.storage.provisional_count() > 0
             && probe.writer_silent_voters.len() >= self.geometry.read_quorum();
         (self.check_leave(probe.undamaged_voters) && self.confirm_leave(probe.voters))
             || self.is_sealed()
             || has_orphans
-            || self.reasons.has_request()
+            || self.seal.reasons.has_request()
     }
 
     /// No other slot that promised is removed, so the record keeps at least a read quorum of voters.
@@ -266,7 +283,7 @@ impl Member {
         self.expire_owner_request();
         self.expire_leave_request();
         let segment = self.record.segment.next();
-        let owner = self.reasons.owner.map(|request| request.owner).or(self.record.owner);
+        let owner = self.seal.reasons.owner.map(|request| request.owner).or(self.record.owner);
         let mut record = Record { segment, start, owner, swapped_slot: None, ..Record::clone(&self.record) };
         self.apply_lifecycle_request(&mut record);
         // Only one record follows this segment, so two members cannot both leave on the same promises.
@@ -279,8 +296,12 @@ impl Member {
             let Some(proof) = RemovalProof::find(self.geometry, probe.voters, probe.answered, slot) else {
                 continue;
             };
-            let join =
-                self.reasons.joins.get(&slot).filter(|join| undamaged_promises.len() >= join.required_count);
+            let join = self
+                .seal
+                .reasons
+                .joins
+                .get(&slot)
+                .filter(|join| undamaged_promises.len() >= join.required_count);
             let join = join.filter(|join| record.find_slot(join.joiner.key).is_none());
             let Some(join) = join.filter(|_| is_vacant || probe.has_waited) else { continue };
             if self.claim_domain(&mut record, slot, join.domain) {
@@ -297,7 +318,7 @@ impl Member {
         }
         let is_satisfied =
             |release: &Release| record.iter_members().all(|(_, member)| member.release >= *release);
-        record.min_release = self.reasons.min_release.filter(is_satisfied).unwrap_or(record.min_release);
+        record.min_release = self.seal.reasons.min_release.filter(is_satisfied).unwrap_or(record.min_release);
         record.format = self.choose_record_format(record.min_release);
         self.update_domains(&mut record, probe);
         record

@@ -97,7 +97,7 @@ impl Proposal {
 }
 
 #[derive(Default)]
-pub(in crate::member) struct Proposer {
+pub(super) struct Proposer {
     /// Boxed, because an inline `None` can keep stale stack bytes, and so a fragment of a shard.
     proposal: Option<Box<Proposal>>,
     /// No proposal starts before this, so that another proposer can finish.
@@ -126,12 +126,12 @@ impl Proposer {
 }
 
 impl Member {
-    pub(in crate::member) fn get_proposer_deadline(&self) -> Option<Timestamp> {
-        match &self.proposer.proposal {
+    pub(super) fn get_proposer_deadline(&self) -> Option<Timestamp> {
+        match &self.seal.proposer.proposal {
             Some(proposal) => Some(proposal.deadline),
             None if self.is_voter() => {
                 let stagger = self.config.proposal_stagger * u32::from(self.slot.0);
-                Some(self.find_reason_time()?.max(self.proposer.hold_until) + stagger)
+                Some(self.find_reason_time()?.max(self.seal.proposer.hold_until) + stagger)
             }
             None => None,
         }
@@ -141,8 +141,8 @@ impl Member {
         if !is_due(self.get_proposer_deadline(), self.now) {
             return;
         }
-        let Some(proposal) = &mut self.proposer.proposal else {
-            self.proposer.round_trip = Duration::ZERO;
+        let Some(proposal) = &mut self.seal.proposer.proposal else {
+            self.seal.proposer.round_trip = Duration::ZERO;
             return self.start_phase(Phase::Probe { attempts: Vec::new(), result: ProbeResult::default() });
         };
         if let Phase::Probe { result, .. } = &mut proposal.phase {
@@ -157,7 +157,9 @@ impl Member {
         if !is_exhausted {
             return self.send_phase_requests();
         }
-        if let Some(Proposal { phase: Phase::Probe { result, .. }, .. }) = self.proposer.proposal.as_deref() {
+        if let Some(Proposal { phase: Phase::Probe { result, .. }, .. }) =
+            self.seal.proposer.proposal.as_deref()
+        {
             // The host must see why its member stays, also without a quorum.
             self.check_leave(result.undamaged_voters);
         }
@@ -166,7 +168,7 @@ impl Member {
 
     fn start_phase(&mut self, phase: Phase) {
         let (started, deadline) = (self.now, self.now);
-        self.proposer.proposal = Some(Box::new(Proposal {
+        self.seal.proposer.proposal = Some(Box::new(Proposal {
             phase,
             answered: SlotSet::default(),
             started,
@@ -178,9 +180,10 @@ impl Member {
     }
 
     fn send_phase_requests(&mut self) {
-        let (request_id, round_trip) = (self.create_request_id(), self.proposer.round_trip);
-        let Some(proposal) = &mut self.proposer.proposal else { return };
-        let attempt_count = proposal.retry_count + self.proposer.failure_count.min(MAX_TIMEOUT_DOUBLINGS);
+        let (request_id, round_trip) = (self.create_request_id(), self.seal.proposer.round_trip);
+        let Some(proposal) = &mut self.seal.proposer.proposal else { return };
+        let attempt_count =
+            proposal.retry_count + self.seal.proposer.failure_count.min(MAX_TIMEOUT_DOUBLINGS);
         let timeout = compute_backoff(self.config.retry_timeout, attempt_count);
         proposal.deadline =
             self.now + timeout + if proposal.get_ballot().is_some() { round_trip } else { Duration::ZERO };
@@ -210,9 +213,9 @@ impl Member {
     }
 
     fn abandon_proposal(&mut self) {
-        match self.proposer.proposal.take().map(|proposal| proposal.phase) {
-            Some(Phase::Probe { .. }) => self.proposer.record_failed_probe(),
-            Some(_) => self.proposer.failure_count = self.proposer.failure_count.saturating_add(1),
+        match self.seal.proposer.proposal.take().map(|proposal| proposal.phase) {
+            Some(Phase::Probe { .. }) => self.seal.proposer.record_failed_probe(),
+            Some(_) => self.seal.proposer.failure_count = self.seal.proposer.failure_count.saturating_add(1),
             None => {}
         }
         self.hold_proposals();
@@ -225,24 +228,24 @@ impl Member {
     fn hold_proposals(&mut self) {
         self.discard_finished_tag_check();
         let (min_time, preemption_count) =
-            (self.get_min_yield_time(), self.proposer.preemptions.get_count(self.now, self.slot));
+            (self.get_min_yield_time(), self.seal.proposer.preemptions.get_count(self.now, self.slot));
         let is_announced = self.record.format >= RecordFormat::V6;
         let max_time = if is_announced { MAX_PREEMPTED_YIELD_TIME } else { MAX_YIELD_TIME };
         let yield_time = min_time.saturating_mul(4_u32.saturating_pow(preemption_count)).min(max_time);
         let phase_time =
             self.get_promised_round_trip().saturating_mul(ROUND_TRIPS_PER_PHASE).min(MAX_YIELD_TIME);
-        let backoff = compute_backoff(min_time, self.proposer.failure_count).max(yield_time);
-        self.proposer.hold_until = self.now + phase_time + backoff + self.draw_jitter(backoff);
+        let backoff = compute_backoff(min_time, self.seal.proposer.failure_count).max(yield_time);
+        self.seal.proposer.hold_until = self.now + phase_time + backoff + self.draw_jitter(backoff);
     }
 
     /// Leaves the segment's end to the proposer of `ballot`, which this member has just promised.
     pub(super) fn yield_to_ballot(&mut self, ballot: Ballot) {
-        self.proposer.preemptions.record_request(ballot.proposer, self.now, self.get_min_yield_time());
-        match self.proposer.proposal.as_deref().map(Proposal::get_ballot) {
+        self.seal.proposer.preemptions.record_request(ballot.proposer, self.now, self.get_min_yield_time());
+        match self.seal.proposer.proposal.as_deref().map(Proposal::get_ballot) {
             Some(Some(own_ballot)) if own_ballot > ballot => {}
             Some(Some(_)) => self.abandon_proposal(),
             Some(None) | None => {
-                self.proposer.proposal = None;
+                self.seal.proposer.proposal = None;
                 self.hold_proposals();
             }
         }
@@ -255,14 +258,14 @@ impl Member {
             Phase::Probe { result, .. } => result.has_waited,
             _ => false,
         };
-        if self.proposer.proposal.take_if(has_waited).is_some() {
-            self.proposer.hold_until = self.now;
+        if self.seal.proposer.proposal.take_if(has_waited).is_some() {
+            self.seal.proposer.hold_until = self.now;
         }
     }
 
     pub(in crate::member) fn handle_proposal_reply(&mut self, from: Slot, reply: Body) {
         let Some(proposal) =
-            self.proposer.proposal.as_mut().filter(|proposal| !proposal.answered.contains(from))
+            self.seal.proposer.proposal.as_mut().filter(|proposal| !proposal.answered.contains(from))
         else {
             return;
         };
@@ -273,9 +276,9 @@ impl Member {
                 Body::ProbeReply { probe_id, progress, is_writer_silent, is_damaged, .. },
             ) if let Some(&(_, send_time)) = attempts.iter().find(|&&(id, _)| id == probe_id) => {
                 // A margin also needs the slower members.
-                if result.voters.len() < self.geometry.read_quorum() || self.reasons.needs_margin() {
-                    self.proposer.round_trip =
-                        self.proposer.round_trip.max(self.now.saturating_sub(send_time));
+                if result.voters.len() < self.geometry.read_quorum() || self.seal.reasons.needs_margin() {
+                    self.seal.proposer.round_trip =
+                        self.seal.proposer.round_trip.max(self.now.saturating_sub(send_time));
                 }
                 result.answered.insert(from);
                 if progress.is_voter {
@@ -327,7 +330,7 @@ impl Member {
             | (Phase::Accept { .. }, Body::Accepted { ballot })
                 if Some(ballot) == own_ballot => {}
             (_, Body::Rejected { promised }) if own_ballot.is_some_and(|ballot| ballot < promised) => {
-                self.proposer.highest_round = self.proposer.highest_round.max(promised.round);
+                self.seal.proposer.highest_round = self.seal.proposer.highest_round.max(promised.round);
                 return self.abandon_proposal();
             }
             _ => return,
@@ -338,20 +341,20 @@ impl Member {
 
     /// Returns true if the phase had its quorum and has ended.
     fn advance_phase(&mut self) -> bool {
-        let Some(proposal) = self.proposer.proposal.take() else { return true };
+        let Some(proposal) = self.seal.proposer.proposal.take() else { return true };
         if !self.is_phase_complete(&proposal) {
-            self.proposer.proposal = Some(proposal);
+            self.seal.proposer.proposal = Some(proposal);
             return false;
         }
         match proposal.phase {
             Phase::Probe { result, .. }
                 if self.needs_majority_seal(&result) || self.confirm_reasons(&result) =>
             {
-                let promised_round = self.acceptor.promised.map_or(0, |ballot| ballot.round);
-                self.proposer.highest_round =
-                    self.proposer.highest_round.max(promised_round).saturating_add(1);
-                let ballot = Ballot { round: self.proposer.highest_round, proposer: self.slot };
-                self.proposer.preemptions.record_request(self.slot, self.now, self.get_min_yield_time());
+                let promised_round = self.seal.acceptor.promised.map_or(0, |ballot| ballot.round);
+                self.seal.proposer.highest_round =
+                    self.seal.proposer.highest_round.max(promised_round).saturating_add(1);
+                let ballot = Ballot { round: self.seal.proposer.highest_round, proposer: self.slot };
+                self.seal.proposer.preemptions.record_request(self.slot, self.now, self.get_min_yield_time());
                 self.start_phase(Phase::Prepare {
                     ballot,
                     is_majority_seal: result.voters.len() < self.geometry.read_quorum(),
@@ -365,11 +368,11 @@ impl Member {
             Phase::Probe { result, .. } => {
                 // The next probe waits longer for the members that the margin lacks.
                 if self.get_leave_refusal().is_some() && result.answered != self.record.get_occupied_slots() {
-                    self.proposer.record_failed_probe();
+                    self.seal.proposer.record_failed_probe();
                 }
                 self.discard_finished_tag_check();
                 let backoff = self.config.orphan_timeout / 4;
-                self.proposer.hold_until = self.now + backoff + self.draw_jitter(backoff);
+                self.seal.proposer.hold_until = self.now + backoff + self.draw_jitter(backoff);
             }
             // It may have been decided, so it is adopted even if it keeps dead members. Another seal then follows.
             Phase::Prepare { ballot, adopted: Some((_, record)), is_majority_seal, .. }
@@ -413,7 +416,10 @@ impl Member {
                 let (probe_id, undamaged_voters) = (self.create_request_id(), SlotSet::default());
                 // A probe does not renew the voters' yield time, which would have to span two round trips.
                 for slot in self.get_other_slots().iter() {
-                    self.send_to_slot(slot, Body::Prepare { ballot, round_trip: self.proposer.round_trip });
+                    self.send_to_slot(
+                        slot,
+                        Body::Prepare { ballot, round_trip: self.seal.proposer.round_trip },
+                    );
                 }
                 self.start_phase(Phase::MarginCheck { ballot, record, probe_id, undamaged_voters });
             }
@@ -464,7 +470,7 @@ impl Member {
             Phase::Level { .. } | Phase::MajorityLevel { .. } | Phase::Accept { .. } => return false,
         };
         let has_timed_out = proposal.has_waited_for_rest
-            && (is_urgent || self.reasons.owner.is_some() || proposal.retry_count > MAX_PHASE_RETRIES);
+            && (is_urgent || self.seal.reasons.owner.is_some() || proposal.retry_count > MAX_PHASE_RETRIES);
         !has_timed_out
             && proposal.answered != self.record.get_occupied_slots()
             && self.lacks_margin(undamaged_voters)
@@ -482,7 +488,7 @@ impl Member {
             _ if self.should_wait_for_margin(proposal) => false,
             Phase::MarginCheck { .. } => true,
             Phase::Probe { result, .. }
-                if self.proposer.failure_count == 0
+                if self.seal.proposer.failure_count == 0
                     && proposal.retry_count <= MAX_PHASE_RETRIES
                     && self.expects_further_join(result) =>
             {
@@ -496,7 +502,7 @@ impl Member {
                 let has_waited =
                     proposal.retry_count > 0 || answer_count == self.record.get_occupied_slots().len();
                 answer_count >= self.geometry.read_quorum()
-                    && (self.acceptor.level_failure_count == 0 || has_waited)
+                    && (self.seal.acceptor.level_failure_count == 0 || has_waited)
             }
             Phase::Level { removed_slots, .. } => {
                 proposal.answered.difference(*removed_slots).len() >= self.geometry.write_quorum()

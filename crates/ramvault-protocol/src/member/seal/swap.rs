@@ -3,16 +3,16 @@
 use super::proposal_reasons::ProbeResult;
 use crate::member::Member;
 use crate::member::evidence::{RemovalProof, SwapProof};
-use crate::member::membership::candidates::Candidate;
+use crate::member::membership::Candidate;
 use crate::{NodeKey, Record, Slot, SlotSet};
 
 impl Member {
     /// Takes a ready candidate's request. It is a reason to probe if the incumbent is silent, or asks to leave.
     pub(in crate::member) fn add_swap_reason(&mut self, slot: Slot, was_ready: bool) {
-        if slot != self.slot && !self.reasons.swap_slots.contains(slot) {
-            self.reasons.swap_slots.insert(slot);
+        if slot != self.slot && !self.seal.reasons.swap_slots.contains(slot) {
+            self.seal.reasons.swap_slots.insert(slot);
             self.add_request();
-        } else if slot == self.slot && !was_ready && self.reasons.leave.is_some() {
+        } else if slot == self.slot && !was_ready && self.seal.reasons.leave.is_some() {
             self.add_request();
         }
     }
@@ -20,43 +20,27 @@ impl Member {
     /// A promise is a reason to seal by itself, because only the next record releases the candidate from it.
     pub(in crate::member) fn handle_swap_promise(&mut self, key: NodeKey) {
         // This member's record would omit a candidate that it has refused, so the voters that hold it go first.
-        if self.candidates.find_mut(key).is_none()
+        if !self.membership.candidates().iter().any(|candidate| candidate.identity.key == key)
             && self.now
-                < *self.reasons.refused_promise_time.get_or_insert(self.now) + self.config.status_timeout
+                < *self.seal.reasons.refused_promise_time.get_or_insert(self.now) + self.config.status_timeout
         {
             return;
         }
-        if !std::mem::replace(&mut self.reasons.has_promised_candidate, true) {
+        if !std::mem::replace(&mut self.seal.reasons.has_promised_candidate, true) {
             self.add_request();
         }
-    }
-
-    /// Records whether the connected owner may be unable to reach the successor `key`. A handover waits meanwhile.
-    /// Call it after each of the successor's requests, before the next timeout is handled.
-    pub fn set_successor_unreachable(&mut self, key: NodeKey, is_unreachable: bool) {
-        let Some(candidate) = self.candidates.find_mut(key).filter(|other| other.slot == self.slot) else {
-            return;
-        };
-        let was_unreachable = std::mem::replace(&mut candidate.is_unreachable, is_unreachable);
-        if was_unreachable && !is_unreachable && self.has_leave_reason() {
-            self.add_request();
-        }
-    }
-
-    /// Returns whether a successor is ready, and waits because of [`Self::set_successor_unreachable`].
-    pub fn has_unreachable_successor(&self) -> bool {
-        self.candidates.iter().any(|candidate| candidate.is_ready() && candidate.is_unreachable)
     }
 
     /// A member that may vacate its slot prefers any successor to that.
     fn may_list_candidate(&self, candidate: &Candidate) -> bool {
-        !self.suspect_shards.has_unconfirmed_sector(candidate.identity.key)
+        !self.recovery.has_unconfirmed_sector(candidate.identity.key)
             && self.has_domain_capacity(candidate.slot, candidate.domain)
             && (!candidate.is_unreachable || self.may_vacate_slot())
     }
 
     pub(super) fn list_ready_slots(&self) -> SlotSet {
-        self.candidates
+        self.membership
+            .candidates()
             .iter()
             .filter(|candidate| candidate.is_ready())
             .filter(|candidate| self.may_list_candidate(candidate))
@@ -65,7 +49,7 @@ impl Member {
     }
 
     fn find_swap_proof(&self, slot: Slot) -> Option<SwapProof> {
-        let candidates = self.candidates.iter().filter(|candidate| candidate.slot == slot);
+        let candidates = self.membership.candidates().iter().filter(|candidate| candidate.slot == slot);
         candidates
             .filter(|candidate| self.may_list_candidate(candidate))
             .find_map(|candidate| candidate.find_swap_proof())
@@ -106,7 +90,7 @@ impl Member {
             return Some(self.slot);
         }
         let (slot, removal, proof) =
-            self.reasons.swap_slots.iter().filter(|_| probe.has_waited).find_map(|slot| {
+            self.seal.reasons.swap_slots.iter().filter(|_| probe.has_waited).find_map(|slot| {
                 let removal = RemovalProof::find(self.geometry, probe.voters, probe.answered, slot)?;
                 Some((slot, removal, self.find_swap_proof(slot)?))
             })?;

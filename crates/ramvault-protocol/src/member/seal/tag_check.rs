@@ -29,7 +29,7 @@ struct PeerCheck {
     round_trip: Duration,
 }
 
-pub(in crate::member) struct TagCheck {
+pub(super) struct TagCheck {
     /// Each range has one id, from this one on.
     first_request_id: u64,
     start_time: Timestamp,
@@ -70,7 +70,7 @@ impl Member {
             checked_slots: SlotSet::default(),
         };
         slots.iter().for_each(|slot| self.advance_peer_check(&mut check, slot, PeerCheck::default()));
-        self.tag_check = Some(check);
+        self.seal.tag_check = Some(check);
     }
 
     /// Fills the peer's window, or records that it has answered for every range.
@@ -99,7 +99,7 @@ impl Member {
     /// Ignores the answer to any other request.
     pub(in crate::member) fn handle_tag_check_reply(&mut self, from: Slot, request_id: u64) {
         let id_count = u64::from(self.count_check_ranges());
-        let Some(mut check) = self.tag_check.take_if(|check| {
+        let Some(mut check) = self.seal.tag_check.take_if(|check| {
             (check.first_request_id..check.first_request_id + id_count).contains(&request_id)
         }) else {
             return;
@@ -115,11 +115,11 @@ impl Member {
                 self.add_request();
             }
         }
-        self.tag_check = Some(check);
+        self.seal.tag_check = Some(check);
     }
 
     pub(in crate::member) fn handle_tag_check_timeout(&mut self) {
-        let Some(mut check) = self.tag_check.take() else { return };
+        let Some(mut check) = self.seal.tag_check.take() else { return };
         let now = self.now;
         let overdue = Vec::from_iter(check.open_peers.extract_if(.., |_, peer| peer.deadline <= now));
         for (slot, mut peer) in overdue {
@@ -132,7 +132,7 @@ impl Member {
             }
             self.advance_peer_check(&mut check, slot, peer);
         }
-        self.tag_check = Some(check);
+        self.seal.tag_check = Some(check);
     }
 
     /// Answers a peer's check with only the kind of each cell.

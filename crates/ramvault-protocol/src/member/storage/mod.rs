@@ -1,25 +1,32 @@
 //! A member's shards: the table of committed writes, their spares, and the provisional entries.
 
-pub(super) mod cell;
-pub(super) mod cell_block;
-pub(super) mod header_table;
-pub(super) mod label_table;
-pub(super) mod spares;
-pub(super) mod table;
+mod cell;
+mod cell_block;
+mod header_table;
+#[cfg(feature = "inspection")]
+mod inspection;
+mod label_table;
+mod memory_plan;
+mod spares;
+mod table;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ramvault_codec::{EncryptedHeader, Geometry, SecretBytes, wipe};
 
-use self::cell::{
-    CellAddress, CellCodec, CellCounter, CellLayout, CellValue, INVALID_COUNTER, LogCell, UNWRITTEN_COUNTER,
-};
+pub use self::cell::CellLayout;
+pub(super) use self::cell::CellValue;
+use self::cell::{CellAddress, CellCodec, CellCounter, INVALID_COUNTER, LogCell, UNWRITTEN_COUNTER};
 use self::cell_block::CellBlock;
 use self::header_table::HeaderTable;
+#[cfg(feature = "inspection")]
+pub use self::inspection::{HeldShard, ShardLocation};
 use self::label_table::LabelTable;
+pub use self::memory_plan::MemoryPlan;
 use self::spares::Spares;
-use self::table::{Cells, TableMemory};
+use self::table::Cells;
+pub use self::table::TableMemory;
 use crate::shard_batch::{NO_HEADER, filter_header};
 use crate::{Content, Limits, SectorIndex, SectorShards, ShardBatch, Version};
 
@@ -72,16 +79,16 @@ impl Outcome {
 pub(super) struct Storage {
     geometry: Geometry,
     cell_bytes: usize,
-    pub codec: CellCodec,
-    pub table: Box<dyn TableMemory>,
+    codec: CellCodec,
+    table: Box<dyn TableMemory>,
     /// For each sector, the counter of the one cell that is valid in `table`.
     counters: Vec<CellCounter>,
-    pub labels: LabelTable,
-    pub headers: HeaderTable,
+    labels: LabelTable,
+    headers: HeaderTable,
     /// No cell of the table has a higher version.
     newest_version: Version,
-    pub spares: Spares,
-    pub provisional: BTreeMap<Version, ProvisionalEntry>,
+    spares: Spares,
+    provisional: BTreeMap<Version, ProvisionalEntry>,
     provisional_count: usize,
 }
 
@@ -152,6 +159,22 @@ impl Storage {
     fn get_cell_range(&self, sector: SectorIndex) -> Range<usize> {
         let offset = sector.0 as usize * self.cell_bytes;
         offset..offset + self.cell_bytes
+    }
+
+    pub fn spares(&self) -> &Spares {
+        &self.spares
+    }
+
+    pub fn labels(&self) -> &LabelTable {
+        &self.labels
+    }
+
+    pub fn headers(&self) -> &HeaderTable {
+        &self.headers
+    }
+
+    pub fn remove_spares_through(&mut self, stable: Version) {
+        self.spares.remove_through(stable);
     }
 
     pub fn get_cells(&self) -> Cells<'_> {

@@ -5,75 +5,59 @@
 
 use crate::log_position::LogPosition;
 use crate::member::Member;
-use crate::member::evidence::{DamageProof, PromiseProof};
+use crate::member::evidence::DamageProof;
 use crate::{SectorIndex, ShardBatch, Version};
 
-/// Leveling is forced only after this many attempts in which every voter had time to promise.
-const FORCED_LEVEL_FAILURES: u32 = 3;
-
 impl Member {
-    /// The failures only delay what `proof` permits.
-    pub(super) fn should_force_level(&self, proof: Option<PromiseProof>) -> bool {
-        proof.is_some() && self.has_stalled_level()
-    }
-
-    pub(super) fn has_stalled_level(&self) -> bool {
-        self.acceptor.level_failure_count >= FORCED_LEVEL_FAILURES
-    }
-
     /// Returns true if the write may be stored without shards. An uncommitted one is stored so only for a forced
     /// level, so the writer never counts it toward a commit. Once the write is applied, its hold keeps the peers'
     /// spares, so a slow holder can still supply it.
-    pub(in crate::member) fn admit_undecodable_write(
-        &mut self,
-        sector: SectorIndex,
-        proof: &DamageProof,
-    ) -> bool {
+    pub(super) fn admit_undecodable_write(&mut self, sector: SectorIndex, proof: &DamageProof) -> bool {
         let version = proof.version();
         if version > self.sequence.commit() {
-            let request = self.acceptor.level_request;
+            let request = self.seal.level_request();
             if !request.is_some_and(|request| request.is_forced && version <= request.start) {
                 return false;
             }
-            self.catch_up.position_before_force = Some(self.get_unforced_position());
+            self.recovery.catch_up.position_before_force = Some(self.get_unforced_position());
         } else {
             self.mark_damaged(sector);
         }
-        self.repair.undecoded_writes.insert((sector, version));
+        self.recovery.repair.undecoded_writes.insert((sector, version));
         true
     }
 
     /// Returns the uncommitted versions that this member has stored without shards, while an unforced level waits.
     /// The holders that were missing may have returned.
-    pub(in crate::member) fn iter_forced_versions(&self) -> impl Iterator<Item = Version> {
-        let is_awaited = self.acceptor.level_request.is_some_and(|request| !request.is_forced);
-        let writes = self.repair.undecoded_writes.iter().take_while(move |_| is_awaited);
+    pub(super) fn iter_forced_versions(&self) -> impl Iterator<Item = Version> {
+        let is_awaited = self.seal.level_request().is_some_and(|request| !request.is_forced);
+        let writes = self.recovery.repair.undecoded_writes.iter().take_while(move |_| is_awaited);
         writes.map(|&(_, version)| version).filter(|&version| version > self.sequence.commit())
     }
 
     /// `entry` has the shards of every write of `version`.
-    pub(in crate::member) fn replace_forced_entry(&mut self, version: Version, entry: &ShardBatch) {
+    pub(super) fn replace_forced_entry(&mut self, version: Version, entry: &ShardBatch) {
         self.store_logged_entry(version, entry);
-        self.repair.undecoded_writes.retain(|&(_, other)| other != version);
+        self.recovery.repair.undecoded_writes.retain(|&(_, other)| other != version);
         if self.iter_forced_versions().next().is_none() {
-            self.catch_up.position_before_force = None;
+            self.recovery.catch_up.position_before_force = None;
         }
     }
 
     /// Returns what an unforced level may count. A slow holder of an undecoded write may have missed its commit, and
     /// would erase the last shards after two records. `stable` proves that it has not
     /// (journal/bugs/level-counted-an-undecoded-write.md).
-    pub(super) fn get_leveled_version(&self) -> Version {
+    pub(in crate::member) fn get_leveled_version(&self) -> Version {
         let protected = self.get_unforced_position().protected;
-        let undecoded = self.repair.find_oldest_undecoded_version(self.sequence.stable());
+        let undecoded = self.recovery.repair.find_oldest_undecoded_version(self.sequence.stable());
         undecoded.map_or(protected, |version| protected.min(version.previous()))
     }
 
     /// Returns what a promise may count. The proof of a forced level holds for its own
     /// record only, so a later ballot must not take its writes without shards for held ones.
-    pub(super) fn get_unforced_position(&self) -> LogPosition {
+    pub(in crate::member) fn get_unforced_position(&self) -> LogPosition {
         let (last, protected) = (self.sequence.last(), self.sequence.protected());
-        let limit = self.catch_up.position_before_force.unwrap_or(LogPosition { last, protected });
+        let limit = self.recovery.catch_up.position_before_force.unwrap_or(LogPosition { last, protected });
         let commit = self.sequence.commit();
         LogPosition {
             last: last.min(limit.last.max(commit)),

@@ -2,9 +2,9 @@
 
 use ramvault_codec::EncryptedHeader;
 
-use super::Member;
-use super::storage::cell::{self, CellAddress, CellValue};
-use super::storage::cell_block::CellBlock;
+use super::cell::{self, CellAddress, CellValue};
+use super::cell_block::CellBlock;
+use crate::member::Member;
 use crate::message::Progress;
 use crate::{Content, SectorIndex, ShardBatch, Slot, Version};
 
@@ -47,7 +47,7 @@ impl Member {
     /// Visits every written cell and every buffered shard, and checks the cells' tags.
     /// A retired member has none, because its enclave drops it.
     pub fn visit_shards<'a>(&'a self, mut visit: impl FnMut(HeldShard<'a>)) {
-        if self.role == super::Role::Retired {
+        if self.role == crate::member::Role::Retired {
             return;
         }
         let storage = &self.storage;
@@ -88,16 +88,7 @@ impl Member {
             }
         }
 
-        let gathered = self
-            .gathers
-            .iter()
-            .flat_map(|task| task.gather.iter_batches())
-            .map(|(slot, shards)| (*slot, shards));
-        let caught_up = self.catch_up.iter_replies().map(|reply| (reply.from, &reply.shards));
-        let decodes = self.gathers.iter().filter_map(|task| task.decode.as_ref());
-        let decoded =
-            decodes.flat_map(|decode| &decode.refill_replies).map(|reply| (reply.slot, &reply.shards));
-        for (slot, shards) in gathered.chain(caught_up).chain(decoded) {
+        for (slot, shards) in self.recovery.iter_buffers() {
             for write in ShardBatch::iter(shards, self.geometry) {
                 let Content::Data { primary, spare } = write.content else { continue };
                 for (is_spare, bytes) in
@@ -118,7 +109,7 @@ impl Member {
         }
     }
 
-    /// Returns the table, in the layout of [`CellLayout`](super::CellLayout).
+    /// Returns the table, in the layout of [`CellLayout`](crate::member::CellLayout).
     pub fn table_mut(&mut self) -> &mut [u8] {
         (*self.storage.table).as_mut()
     }

@@ -2,9 +2,9 @@
 
 use ramvault_codec::{EncryptedHeader, Geometry};
 
-use super::config::MemberConfig;
-use super::storage::cell::{CellCounter, CellLayout};
-use super::storage::label_table::LabelTable;
+use super::cell::{CellCounter, CellLayout};
+use super::label_table::LabelTable;
+use crate::member::config::MemberConfig;
 
 /// The memory of one enclave. The default spare limit keeps the whole plan within it where the table allows.
 const MAX_ENCLAVE_BYTES: u64 = 32 << 30;
