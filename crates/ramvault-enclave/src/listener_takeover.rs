@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use ramvault_protocol::{NodeKey, Timestamp};
+use ramvault_protocol::{Backoff, NodeKey, Timestamp};
 use ramvault_transport::Address;
 
 use crate::acceptor::Acceptor;
 
 /// The incumbent closes its listener within a millisecond of the swap, unless it is paused.
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(1);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), MAX_RETRY_DELAY);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The port is free before the swap if a standby has replaced the enclave that had it.
 const CANDIDATE_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -19,18 +19,13 @@ pub(crate) struct ListenerTakeover {
     address: Address,
     is_candidate: bool,
     retry_time: Timestamp,
-    retry_delay: Duration,
+    /// The failed attempts while the member was no candidate.
+    failure_count: u32,
 }
 
 impl ListenerTakeover {
     pub(crate) fn new(member_key: NodeKey, address: Address, is_candidate: bool) -> Self {
-        Self {
-            member_key,
-            address,
-            is_candidate,
-            retry_time: Timestamp::ZERO,
-            retry_delay: FIRST_RETRY_DELAY,
-        }
+        Self { member_key, address, is_candidate, retry_time: Timestamp::ZERO, failure_count: 0 }
     }
 
     pub(crate) fn set_candidate(&mut self, is_candidate: bool) {
@@ -54,11 +49,12 @@ impl ListenerTakeover {
             self.retry_time = now + CANDIDATE_RETRY_DELAY;
             return false;
         }
-        if self.retry_delay < MAX_RETRY_DELAY && self.retry_delay * 2 >= MAX_RETRY_DELAY {
+        let retry_delay = BACKOFF.get_delay(self.failure_count);
+        self.failure_count = self.failure_count.saturating_add(1);
+        if retry_delay < MAX_RETRY_DELAY && BACKOFF.get_delay(self.failure_count) == MAX_RETRY_DELAY {
             tracing::warn!(address = %self.address, %error, "cannot take over the slot's address yet");
         }
-        self.retry_time = now + self.retry_delay;
-        self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
+        self.retry_time = now + retry_delay;
         false
     }
 }

@@ -9,6 +9,7 @@ mod body_bytes;
 mod domain;
 mod gather;
 mod identifiers;
+mod lease;
 mod lifecycle;
 mod limits;
 mod log_position;
@@ -18,6 +19,7 @@ pub mod migration;
 mod prefetch;
 mod record;
 mod recover_order;
+mod request_tracker;
 mod sector_set;
 mod service;
 mod shard_batch;
@@ -28,12 +30,14 @@ pub use array_interface::{
     ArrayCommand, ArrayEvent, ArrayProbe, HeaderReport, Label, LabelCheckReport, MemberStates, Plaintext,
     ReadError, StoredValue, Unavailability,
 };
+pub use backoff::Backoff;
 pub use body_bytes::BodyBytes;
 pub use domain::{DomainId, SlotDomains};
 pub use identifiers::{
     ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,
     Timestamp, Version,
 };
+pub use lease::Lease;
 pub use lifecycle::{Lifecycle, LifecycleHistory, VolumeId};
 pub use limits::{Cap, Limits};
 pub use member::{

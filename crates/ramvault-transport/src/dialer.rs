@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ramvault_channel::Refusal;
-use ramvault_protocol::{NodeKey, Slot, Timestamp};
+use ramvault_protocol::{Backoff, NodeKey, Slot, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
@@ -74,7 +74,7 @@ impl SlotDialer {
         let limit = if self.has_traffic && !has_session { limits.with_traffic } else { limits.idle };
         let backoff = match self.attempt_count {
             0 => Duration::ZERO,
-            count => (MIN_BACKOFF * (1 << count.min(16))).min(limit),
+            count => Backoff::new(MIN_BACKOFF, limit).get_delay(count),
         };
         let delay = match self.pending_dial {
             None => Some(backoff),

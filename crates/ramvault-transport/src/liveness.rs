@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ramvault_protocol::Timestamp;
+use ramvault_protocol::{Backoff, Timestamp};
 
 use crate::peer_delay::PeerDelay;
 
@@ -31,8 +31,7 @@ const MIN_PROGRESS_BYTES: u64 = 1024;
 
 /// Returns the delay after copy number `retry_count` of anything that awaits an answer.
 pub(crate) fn get_retry_interval(retry_count: u32, peer_delay: Duration) -> Duration {
-    (peer_delay.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL) * (1 << retry_count.min(8)))
-        .min(MAX_RETRY_INTERVAL)
+    Backoff::new(peer_delay.max(MIN_RETRY_INTERVAL), MAX_RETRY_INTERVAL).get_delay(retry_count)
 }
 
 pub(crate) enum TimerAction {

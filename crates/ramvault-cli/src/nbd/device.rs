@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use ramvault::{Error, SECTOR_BYTES, UnknownCause, Volume};
+use ramvault_protocol::Backoff;
 use tokio::sync::{Semaphore, SetOnce};
 
 use super::peer::Peer;
@@ -23,8 +24,7 @@ const MIN_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// With an `outage_timeout` of 0, a younger request still gets its attempt after another has failed.
 const ZERO_TIMEOUT_EXPIRY_AGE: Duration = Duration::from_secs(1);
 /// The delay between attempts doubles from the first value to the second.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(200));
 /// How long a stopping server starts sector operations. Each takes up to 5.4 s, so all end within `DRAIN_TIMEOUT`.
 const LAST_OPERATION_DELAY: Duration = Duration::from_secs(3);
 /// An outage affects every request; the log gets one line per interval.
@@ -255,7 +255,7 @@ impl<S: SectorStore> Device<S> {
         if expiry_time.is_some_and(|time| time.saturating_duration_since(origin.arrival_time) > expiry_age) {
             return Err(ErrorCode::Io);
         }
-        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut retry_count = 0_u32;
         while self.may_start_operation() && !origin.peer.has_hung_up() {
             if let Some(&error) = failure.get() {
                 return Err(error);
@@ -279,8 +279,8 @@ impl<S: SectorStore> Device<S> {
                 }
                 return Err(ErrorCode::Io);
             }
-            tokio::time::sleep(retry_delay).await;
-            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+            tokio::time::sleep(RETRY_BACKOFF.get_delay(retry_count)).await;
+            retry_count = retry_count.saturating_add(1);
             if self.is_stopping() {
                 self.is_abandoning.store(true, Ordering::Relaxed);
             }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use ramvault_enclave::control::{ControlClient, EnclaveStatus, MemberRequest, Request, Response};
-use ramvault_protocol::{ArrayId, Epoch};
+use ramvault_protocol::{ArrayId, Epoch, Lease};
 
 use super::discovery::{EnclaveKind, FoundEnclave};
 use super::enclave::{Enclave, HostedMember};
@@ -89,8 +89,8 @@ impl Supervisor {
     pub(crate) fn wipe_arrays(&self, array_ids: &[ArrayId]) {
         let now = Instant::now();
         self.change_table(|table| {
-            table.suspended_arrays.retain(|_, end_time| now < *end_time);
-            table.suspended_arrays.extend(array_ids.iter().map(|&id| (id, now + LEASE_DURATION)));
+            table.suspended_arrays.retain(|_, lease| lease.is_valid(now));
+            table.suspended_arrays.extend(array_ids.iter().map(|&id| (id, Lease::new(now, LEASE_DURATION))));
         });
         self.list_array_members(array_ids).iter().for_each(HostedMember::wipe);
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_enclave::control::EnclaveStatus;
-use ramvault_protocol::{PrefillKind, PrefillStage, Role};
+use ramvault_protocol::{Backoff, PrefillKind, PrefillStage, Role};
 
 use super::enclave::HostedMember;
 use super::table::SlotTable;
@@ -121,15 +121,15 @@ struct WaitingJoiner {
 fn select_joiners(mut candidates: Vec<WaitingJoiner>, array_count: usize) -> BTreeSet<SlotId> {
     candidates.sort_by_key(|candidate| (candidate.margin, candidate.is_home, candidate.id));
     let (mut selected, mut served_arrays) = (BTreeSet::new(), BTreeSet::new());
-    let mut stall_timeout = STALL_TIMEOUT;
+    let (backoff, mut stall_count) = (Backoff::new(STALL_TIMEOUT, MAX_STALL_TIMEOUT), 0);
     for candidate in candidates {
         if served_arrays.len() < array_count && !served_arrays.contains(&candidate.id.array) {
             selected.insert(candidate.id);
-            if candidate.idle_time < stall_timeout {
+            if candidate.idle_time < backoff.get_delay(stall_count) {
                 served_arrays.insert(candidate.id.array);
             } else if candidate.margin >= 0 {
                 // With a negative margin, the lack of sources explains the stall.
-                stall_timeout = (stall_timeout * 2).min(MAX_STALL_TIMEOUT);
+                stall_count += 1;
             }
         }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_channel::ReleaseCertificate;
-use ramvault_protocol::ArrayId;
+use ramvault_protocol::{ArrayId, Backoff};
 
 use super::dead_members::DeadMembers;
 use super::discovery::EnclaveLabel;
@@ -28,7 +28,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(5);
 fn compute_backoff(crash_count: u32) -> Duration {
     match crash_count.checked_sub(IMMEDIATE_RESTART_COUNT + 1) {
         None => Duration::ZERO,
-        Some(doubling_count) => (FIRST_BACKOFF * (1 << doubling_count.min(16))).min(MAX_BACKOFF),
+        Some(doubling_count) => Backoff::new(FIRST_BACKOFF, MAX_BACKOFF).get_delay(doubling_count),
     }
 }
 

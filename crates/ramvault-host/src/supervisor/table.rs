@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::RwLock;
 use ramvault_channel::{Measurement, ReleaseCertificate};
 use ramvault_enclave::control::EnclaveStatus;
-use ramvault_protocol::ArrayId;
+use ramvault_protocol::{ArrayId, Lease};
 
 use super::discovery::EnclaveLabel;
 use super::enclave::{Enclave, HostedMember, Proof, SpareAddress};
@@ -42,8 +42,8 @@ pub(super) struct SlotTable {
     pub array_indexes: HashMap<ArrayId, usize>,
     /// The arrays of the layout's erased volumes.
     pub erased_arrays: HashSet<ArrayId>,
-    /// The arrays that `down` is erasing, each with the time until which none of its members starts.
-    pub suspended_arrays: HashMap<ArrayId, Instant>,
+    /// The arrays that `down` is erasing, each with a lease during which none of its members starts.
+    pub suspended_arrays: HashMap<ArrayId, Lease<Instant>>,
     /// All that the layout names. An adopted enclave needs its own for new members and to renew its evidence.
     pub certificates: Vec<ReleaseCertificate>,
     pub spare_address: Option<SpareAddress>,
@@ -223,8 +223,8 @@ impl SlotTable {
     }
 
     fn is_suspended(&self, target: &Target) -> bool {
-        let end_time = target.array.as_ref().and_then(|(array_id, _)| self.suspended_arrays.get(array_id));
-        end_time.is_some_and(|&time| Instant::now() < time)
+        let lease = target.array.as_ref().and_then(|(array_id, _)| self.suspended_arrays.get(array_id));
+        lease.is_some_and(|lease| lease.is_valid(Instant::now()))
     }
 
     /// Returns the slots that need a blank member and have a site for it.

@@ -12,7 +12,7 @@ use ramvault_codec::{SecretBytes, StripeId};
 
 use super::ArrayWriter;
 use super::encoder::Encoder;
-use crate::backoff::{compute_backoff, find_earliest};
+use crate::backoff::{RetryTimer, find_earliest};
 use crate::message::{Body, LabelDigest, LabelScan, MAX_FETCH_SECTORS, MAX_SCAN_SECTORS};
 use crate::{ArrayEvent, Label, RecordFormat, Slot, SlotSet, Timestamp};
 
@@ -25,8 +25,7 @@ struct OpenRange {
     digests: Vec<(Slot, Option<LabelDigest>)>,
     /// The digest of a read quorum. The headers have been requested once it is set.
     agreed_digest: Option<LabelDigest>,
-    retry_time: Timestamp,
-    retry_count: u32,
+    timer: RetryTimer,
 }
 
 #[derive(Default)]
@@ -49,7 +48,7 @@ impl Scan {
     pub fn find_deadline(&self) -> Option<Timestamp> {
         let retry_times = self.open_ranges.iter().filter(|range| range.agreed_digest.is_none());
         let stall_time = self.open_ranges.first().map(|_| self.stall_time);
-        find_earliest([retry_times.map(|range| range.retry_time).min(), stall_time])
+        find_earliest([retry_times.map(|range| range.timer.deadline()).min(), stall_time])
     }
 }
 
@@ -95,7 +94,7 @@ impl ArrayWriter {
 
     pub(super) fn drive_label_scan(&mut self) {
         for mut range in std::mem::take(&mut self.scan.open_ranges) {
-            let is_due = range.agreed_digest.is_none() && range.retry_time <= self.now;
+            let is_due = range.agreed_digest.is_none() && range.timer.deadline() <= self.now;
             // A quorum that disagrees has had one timeout to be joined by the other members.
             let has_disagreement = is_due && range.digests.len() >= self.geometry.read_quorum();
             if has_disagreement || self.scan.stall_time <= self.now {
@@ -120,8 +119,7 @@ impl ArrayWriter {
                 request: LabelScan { request_id, position, sectors, needs_headers: false },
                 digests: Vec::new(),
                 agreed_digest: None,
-                retry_time: self.now,
-                retry_count: 0,
+                timer: RetryTimer::new(self.now),
             };
             self.request_digests(&mut range);
             self.scan.open_ranges.push(range);
@@ -134,8 +132,7 @@ impl ArrayWriter {
         for slot in self.record.get_occupied_slots().difference(answered_slots).iter() {
             self.send_scan_request(slot, range.request.clone());
         }
-        range.retry_time = self.now + compute_backoff(self.get_retry_timeout(), range.retry_count);
-        range.retry_count = range.retry_count.saturating_add(1);
+        range.timer.record_attempt(self.now, self.get_retry_timeout());
     }
 
     fn send_scan_request(&mut self, slot: Slot, request: LabelScan) {

@@ -2,18 +2,17 @@
 
 use super::ArrayWriter;
 use super::headers::decrypt_header;
-use crate::backoff::{compute_backoff, find_earliest};
+use crate::backoff::{RetryTimer, find_earliest};
 use crate::gather::Gather;
 use crate::message::Body;
-use crate::{LabelCheckReport, SectorIndex, ShardBatch, Slot, Timestamp, Version};
+use crate::{LabelCheckReport, SectorIndex, ShardBatch, Slot, Version};
 
 /// The owner is still serving, so few requests are open at a time.
 const MAX_OPEN_CHECKS: usize = 8;
 
 struct OpenCheck {
     gather: Gather,
-    retry_time: Timestamp,
-    retry_count: u32,
+    timer: RetryTimer,
     unreadable_sector: Option<SectorIndex>,
 }
 
@@ -44,14 +43,13 @@ impl ArrayWriter {
                 Gather::new(geometry, self.create_stamp(), Version(0), sectors.map(SectorIndex).collect());
             check.open_checks.push(OpenCheck {
                 gather,
-                retry_time: self.now,
-                retry_count: 0,
+                timer: RetryTimer::new(self.now),
                 unreadable_sector: None,
             });
         }
         let slots = self.record.get_occupied_slots();
         for open in &mut check.open_checks {
-            if open.retry_time <= self.now {
+            if open.timer.deadline() <= self.now {
                 // Members may have repaired their cells since, or the owner may have written the sector.
                 if open.gather.has_quorum() {
                     let sectors = open.gather.request.sectors.clone();
@@ -60,10 +58,9 @@ impl ArrayWriter {
                 for slot in slots.difference(open.gather.get_answered_slots()).iter() {
                     self.send_to_slot(slot, Body::FetchLabels(open.gather.request.clone()));
                 }
-                open.retry_time = self.now + compute_backoff(self.get_stall_timeout(), open.retry_count);
-                open.retry_count = open.retry_count.saturating_add(1);
+                open.timer.record_attempt(self.now, self.get_stall_timeout());
             }
-            self.send_deadline = find_earliest([self.send_deadline, Some(open.retry_time)]);
+            self.send_deadline = find_earliest([self.send_deadline, Some(open.timer.deadline())]);
         }
         self.label_check = Some(check);
     }

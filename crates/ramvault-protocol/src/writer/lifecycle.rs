@@ -3,19 +3,18 @@
 use std::time::Duration;
 
 use super::ArrayWriter;
-use crate::backoff::{compute_backoff, find_earliest};
+use crate::backoff::{RetryTimer, find_earliest};
 use crate::message::{Body, ChangeLifecycle};
-use crate::{ArrayEvent, Lifecycle, Slot, Timestamp};
+use crate::{ArrayEvent, Lease, Lifecycle, Slot, Timestamp};
 
 /// How long one command keeps the writer asking. A volume that has failed or given up sends no further one.
 const COMMAND_LIFETIME: Duration = Duration::from_secs(1);
 
 pub(super) struct LifecycleRequest {
     lifecycle: Lifecycle,
-    expiry_time: Timestamp,
+    lease: Lease,
     is_granted: bool,
-    inquiry_time: Timestamp,
-    inquiry_count: u32,
+    inquiry_timer: RetryTimer,
     /// By slot, the challenge of the last request.
     used_challenges: Vec<Option<Timestamp>>,
 }
@@ -31,13 +30,12 @@ impl ArrayWriter {
         self.lifecycle_request.take_if(|request| request.lifecycle != lifecycle);
         let request = self.lifecycle_request.get_or_insert_with(|| LifecycleRequest {
             lifecycle,
-            expiry_time: self.now,
+            lease: Lease::default(),
             is_granted: false,
-            inquiry_time: self.now,
-            inquiry_count: 0,
+            inquiry_timer: RetryTimer::new(self.now),
             used_challenges: vec![None; self.links.len()],
         });
-        request.expiry_time = self.now + COMMAND_LIFETIME;
+        request.lease = Lease::new(self.now, COMMAND_LIFETIME);
     }
 
     /// Runs only while this writer is the owner, so a record with the lifecycle has granted its request.
@@ -50,15 +48,11 @@ impl ArrayWriter {
             request.is_granted = true;
             return self.events.push_back(ArrayEvent::LifecycleChanged);
         }
-        if request.expiry_time <= self.now {
+        if !request.lease.is_valid(self.now) {
             return;
         }
-        let is_due = request.inquiry_time <= self.now;
-        if is_due {
-            request.inquiry_time = self.now + compute_backoff(retry_timeout, request.inquiry_count);
-            request.inquiry_count = request.inquiry_count.saturating_add(1);
-        }
-        self.send_deadline = find_earliest([self.send_deadline, Some(request.inquiry_time)]);
+        let is_due = request.inquiry_timer.start_attempt(self.now, retry_timeout);
+        self.send_deadline = find_earliest([self.send_deadline, Some(request.inquiry_timer.deadline())]);
         let voters = self.select_slots(|link| link.is_voter && link.presence.is_some());
         if voters.len() >= self.geometry.read_quorum() {
             voters.iter().for_each(|slot| self.send_lifecycle_request(slot));

@@ -14,6 +14,7 @@ use crate::backoff::{compute_backoff, find_earliest, is_due};
 use crate::gather::{Gather, Resolution};
 use crate::member::Shortage;
 use crate::message::Body;
+use crate::request_tracker::RequestTracker;
 use crate::{
     ArrayEvent, BodyBytes, Cap, HeaderReport, Plaintext, ReadError, SectorIndex, ShardBatch, Slot, SlotSet,
     StoredValue, Timestamp, Version,
@@ -86,9 +87,8 @@ struct ReadBatch {
     retry_count: u32,
     /// Set once a decode has failed, after which the answers are checked for the slot at fault.
     is_suspect: bool,
-    /// The slots to ask again, each once it has acknowledged a stamp above this one. A link keeps its order, so
-    /// until then the answer may only be queued, and a copy would add to the queue.
-    overdue_slots: Vec<(Slot, u64)>,
+    /// The id of a probe is the `last_stamp` before it, and the acknowledgment of any higher stamp answers it.
+    tracker: RequestTracker,
 }
 
 impl ReadBatch {
@@ -283,7 +283,7 @@ impl ArrayWriter {
                 retry_time,
                 retry_count: 0,
                 is_suspect: false,
-                overdue_slots: Vec::new(),
+                tracker: RequestTracker::default(),
             };
             self.ask_slots(&mut batch, slots);
             self.reads.batches.push(batch);
@@ -340,11 +340,10 @@ impl ArrayWriter {
 
     fn repeat_lost_requests(&mut self) {
         let mut batches = std::mem::take(&mut self.reads.batches);
-        for batch in batches.iter_mut().filter(|batch| !batch.overdue_slots.is_empty()) {
-            let is_lost =
-                |(slot, stamp): &mut (Slot, u64)| self.links[slot.index()].tally.acknowledged_stamp > *stamp;
-            let lost_slots: SlotSet =
-                batch.overdue_slots.extract_if(.., is_lost).map(|(slot, _)| slot).collect();
+        for batch in batches.iter_mut().filter(|batch| batch.tracker.get_probe_id().is_some()) {
+            let lost_slots = batch
+                .tracker
+                .take_lost_slots(|slot, stamp| self.links[slot.index()].tally.acknowledged_stamp > stamp);
             let slots = lost_slots.difference(batch.gather.get_answered_slots());
             self.ask_slots(batch, slots);
         }
@@ -353,11 +352,8 @@ impl ArrayWriter {
 
     /// Makes `send_writes` send each of `slots` a message, whose acknowledgment follows any queued answer.
     fn mark_overdue(&mut self, batch: &mut ReadBatch, slots: SlotSet) {
-        for slot in slots.iter() {
-            if batch.overdue_slots.iter().all(|(other, _)| *other != slot) {
-                batch.overdue_slots.push((slot, self.last_stamp));
-                self.links[slot.index()].retry_now(self.now);
-            }
+        for slot in batch.tracker.add_probe(self.last_stamp, slots).iter() {
+            self.links[slot.index()].retry_now(self.now);
         }
     }
 
@@ -418,7 +414,7 @@ impl ArrayWriter {
         } else if batch.gather.request.sectors.len() <= SMALL_BATCH_SECTORS {
             self.ask_slots(&mut batch, unanswered);
             // A member that answers again is asked at once, not after this backoff.
-            batch.overdue_slots = unanswered.iter().map(|slot| (slot, self.last_stamp)).collect();
+            batch.tracker = RequestTracker::new(self.last_stamp, unanswered);
         } else {
             self.mark_overdue(&mut batch, unanswered.intersection(asked));
         }

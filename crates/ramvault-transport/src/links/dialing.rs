@@ -8,7 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use ramvault_channel::Initiator;
-use ramvault_protocol::{ArrayId, Timestamp};
+use ramvault_protocol::{ArrayId, Lease, Timestamp};
 
 use super::handshake::Phase;
 use super::{CloseCause, Link, Links, Role, SHARED_SESSION_VERSION};
@@ -27,9 +27,9 @@ impl Link {
     }
 
     fn bind_address(&mut self, now: Timestamp, address: Address) {
-        self.bindings.retain(|(other, expiry)| now < *expiry && *other != address);
+        self.bindings.retain(|(other, lease)| lease.is_valid(now) && *other != address);
         if matches!(self.role, Role::Primary { .. }) {
-            self.bindings.push((address, now + BINDING_LIFETIME));
+            self.bindings.push((address, Lease::new(now, BINDING_LIFETIME)));
         }
     }
 }
@@ -57,7 +57,7 @@ impl Links {
         let mut lane_count = self.lane_count;
         let bound_link = (self.iter_links())
             .filter(|(_, link)| {
-                link.bindings.iter().any(|(other, expiry)| now < *expiry && *other == address)
+                link.bindings.iter().any(|(other, lease)| lease.is_valid(now) && *other == address)
             })
             .inspect(|(_, link)| lane_count = lane_count.max(link.lane_count))
             .find(|(_, link)| link.serves_array(array_id));

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use mio::Registry;
 use ramvault_channel::{ArrayPolicy, LocalNode, Refusal, VersionRange};
-use ramvault_protocol::{ArrayId, Message, NodeKey, Peer, Slot, Timestamp};
+use ramvault_protocol::{ArrayId, Lease, Message, NodeKey, Peer, Slot, Timestamp};
 use socket2::Socket;
 
 use self::channels::{ChannelTable, ControlRetry};
@@ -145,8 +145,8 @@ struct Link {
     peer: Option<SessionPeer>,
     /// `None` if the link was accepted.
     dial_address: Option<Address>,
-    /// The addresses whose dials use this link, each until a time.
-    bindings: Vec<(Address, Timestamp)>,
+    /// The addresses whose dials use this link, each until its lease ends.
+    bindings: Vec<(Address, Lease)>,
     /// The link serves the arrays that share this one's lane, of `lane_count`.
     lane_array_id: ArrayId,
     lane_count: u8,

@@ -3,14 +3,15 @@
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use ramvault_protocol::Lease;
 
 use super::Service;
 use crate::control::LEASE_DURATION;
 
 #[derive(Default)]
 pub(super) struct Creation {
-    /// The id of the last command that claimed the host, and the time of its last renewal.
-    claim: Option<(u64, Instant)>,
+    /// The id of the last command that claimed the host, and its lease.
+    claim: Option<(u64, Lease<Instant>)>,
     /// The command whose initial members wait for a layout with their volume.
     pub initial_member_owner: Option<u64>,
 }
@@ -24,7 +25,7 @@ impl Creation {
                 "another `create` has taken the host over, or the host has restarted or got a new layout"
             ),
             None => ensure!(
-                self.claim.is_none_or(|(_, renewal)| renewal.elapsed() >= LEASE_DURATION),
+                self.claim.is_none_or(|(_, lease)| !lease.is_valid(Instant::now())),
                 "another `create` is using the host; if it was interrupted, try again in {LEASE_DURATION:?}"
             ),
         }
@@ -37,7 +38,7 @@ impl Service {
     pub(super) fn renew_claim(&self, creation_id: u64) -> bool {
         let mut creation = self.creation.lock();
         let claim = creation.claim.as_mut().filter(|(owner, _)| *owner == creation_id);
-        claim.map(|(_, renewal)| *renewal = Instant::now()).is_some()
+        claim.map(|(_, lease)| *lease = Lease::new(Instant::now(), LEASE_DURATION)).is_some()
     }
 
     /// Every new layout ends the claim, so the command's initial members are for the generation after `base_generation`.
@@ -53,7 +54,7 @@ impl Service {
         if creation.initial_member_owner.take().is_some() {
             self.supervisor.stop_initial_members();
         }
-        creation.claim = Some((creation_id, Instant::now()));
+        creation.claim = Some((creation_id, Lease::new(Instant::now(), LEASE_DURATION)));
         Ok(())
     }
 
@@ -80,10 +81,12 @@ mod tests {
 
     #[test]
     fn an_expired_claim_admits_others_and_a_replaced_one_fences_its_command() {
-        let mut creation =
-            Creation { claim: Some((1, Instant::now() - LEASE_DURATION)), initial_member_owner: None };
+        let mut creation = Creation {
+            claim: Some((1, Lease::new(Instant::now() - LEASE_DURATION, LEASE_DURATION))),
+            initial_member_owner: None,
+        };
         assert!(creation.check_claim(None).is_ok() && creation.check_claim(Some(1)).is_ok());
-        creation.claim = Some((2, Instant::now() + LEASE_DURATION));
+        creation.claim = Some((2, Lease::new(Instant::now() + LEASE_DURATION, LEASE_DURATION)));
         assert!(creation.check_claim(None).is_err() && creation.check_claim(Some(1)).is_err());
         assert!(creation.check_claim(Some(2)).is_ok());
     }

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use ramvault_protocol::Lease;
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,7 @@ pub(super) enum Drain {
     #[default]
     Inactive,
     /// Ends when the command stops renewing it, so that an interrupted drain restores the redundancy.
-    Leased { renewal: Instant },
+    Leased(Lease<Instant>),
     /// An operator may have been told that the machine can reboot.
     Held,
     /// No file tells whether the host is drained. It asks the other hosts once it has a layout.
@@ -189,9 +190,9 @@ impl Service {
         }
         let mut drain = self.drain.lock();
         // The end of a lease must not end an earlier drain.
-        if matches!(*drain, Drain::Inactive | Drain::Leased { .. }) {
+        if matches!(*drain, Drain::Inactive | Drain::Leased(_)) {
             self.supervisor.drain(margins);
-            *drain = Drain::Leased { renewal: Instant::now() };
+            *drain = Drain::Leased(Lease::new(Instant::now(), LEASE_DURATION));
         }
         self.supervisor.count_running_enclaves()
     }
@@ -199,7 +200,7 @@ impl Service {
     pub(super) fn hold_drain(&self) -> Result<()> {
         match *self.drain.lock() {
             Drain::Inactive => anyhow::bail!("the drain has expired or was cancelled"),
-            Drain::Leased { .. } | Drain::Unchecked | Drain::Unknown => {}
+            Drain::Leased(_) | Drain::Unchecked | Drain::Unknown => {}
             Drain::Held => return Ok(()),
         }
         let enclave_count = self.supervisor.count_running_enclaves()?;
@@ -230,7 +231,7 @@ impl Service {
 
     pub(super) fn cancel_drain(&self) {
         let mut drain = self.drain.lock();
-        if matches!(*drain, Drain::Leased { .. }) {
+        if matches!(*drain, Drain::Leased(_)) {
             *drain = Drain::Inactive;
             self.supervisor.undrain();
             tracing::info!("drain cancelled");
@@ -238,7 +239,7 @@ impl Service {
     }
 
     pub(super) fn expire_drain(&self) {
-        if matches!(*self.drain.lock(), Drain::Leased { renewal } if renewal.elapsed() >= LEASE_DURATION) {
+        if matches!(*self.drain.lock(), Drain::Leased(lease) if !lease.is_valid(Instant::now())) {
             self.cancel_drain();
         }
     }

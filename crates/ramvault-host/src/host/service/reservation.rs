@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use ramvault_protocol::{ArrayId, VolumeId};
+use ramvault_protocol::{ArrayId, Lease, VolumeId};
 
 use super::Service;
 use crate::Layout;
@@ -38,8 +38,8 @@ struct State {
     volume: String,
     /// By the layout.
     planned_bytes: u64,
-    /// The time and the planned bytes of each command's claim.
-    claims: BTreeMap<u64, (Instant, u64)>,
+    /// The lease and the planned bytes of each command's claim.
+    claims: BTreeMap<u64, (Lease<Instant>, u64)>,
     /// With its name.
     socket: Option<(String, UnixDatagram)>,
 }
@@ -48,7 +48,7 @@ impl Service {
     fn publish_reservation(&self, state: &mut State) -> Result<()> {
         state
             .claims
-            .retain(|_, (time, bytes)| time.elapsed() < CLAIM_LIFETIME && *bytes > state.planned_bytes);
+            .retain(|_, (lease, bytes)| lease.is_valid(Instant::now()) && *bytes > state.planned_bytes);
         let planned_bytes =
             state.claims.values().map(|&(_, bytes)| bytes).fold(state.planned_bytes, u64::max);
         let locks = self.supervisor.get_reservation_locks();
@@ -130,7 +130,7 @@ impl Service {
         let mut state = self.reservation.0.lock();
         ensure!(state.claims.len() < MAX_CLAIM_COUNT, "{MAX_CLAIM_COUNT} commands have claimed memory");
         self.set_volume(&mut state, volume_id.map_or(format!("{claim_id:x}"), |id| VolumeId(id).to_string()));
-        state.claims.insert(claim_id, (Instant::now(), bytes));
+        state.claims.insert(claim_id, (Lease::new(Instant::now(), CLAIM_LIFETIME), bytes));
         let result = self.publish_reservation(&mut state);
         drop(state);
         result

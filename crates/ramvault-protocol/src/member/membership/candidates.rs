@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use crate::member::evidence::SwapProof;
-use crate::member::seal::FilledCandidate;
 use crate::member::{Member, PrefillStage};
 use crate::message::{Body, PrefillRequest};
-use crate::{Cap, Destination, DomainId, Identity, NodeKey, Record, Slot, Timestamp, Version};
+use crate::{Cap, Destination, DomainId, Identity, Lease, NodeKey, Record, Slot, Timestamp, Version};
 
 /// A candidate repeats its request at least every `status_timeout`. A dead one delays erasure for this long.
 const HOLD_LIFETIME: Duration = Duration::from_secs(3);
@@ -27,7 +26,8 @@ pub(in crate::member) struct Candidate {
     /// The version at which it began, and the first range that it still needs.
     base: Option<Version>,
     first_needed_range: u32,
-    expiry_time: Timestamp,
+    /// The hold ends with it.
+    lease: Lease,
     /// Its `applied` can stand still while it copies a long log.
     frontier: Option<Version>,
     /// When `frontier` last rose, or `hold` had reached this member's `applied`.
@@ -108,14 +108,14 @@ impl Member {
         self.membership
             .candidates
             .iter()
-            .map(|candidate| candidate.expiry_time)
+            .map(|candidate| candidate.lease.expiry_time())
             .min()
             .filter(|_| !self.is_sealed())
     }
 
     pub(in crate::member) fn expire_candidates(&mut self) {
         if self.get_candidate_deadline().is_some_and(|deadline| deadline <= self.now) {
-            self.membership.candidates.0.retain(|candidate| self.now < candidate.expiry_time);
+            self.membership.candidates.0.retain(|candidate| candidate.lease.is_valid(self.now));
             self.replication.request_ack();
         }
     }
@@ -150,10 +150,7 @@ impl Member {
         self.counters.domain_refusals += u64::from(!has_capacity);
         // A candidate behind `stable` may have erased shards, and exits at the reply.
         if position.is_some_and(|position| position.frontier >= self.sequence.stable()) {
-            self.seal.add_filled_candidate(
-                slot,
-                FilledCandidate { identity: from, domain, stage, last_received: self.now },
-            );
+            self.add_filled_candidate(from, slot, domain, stage);
         }
         let is_accepted =
             has_capacity && self.renew_candidate(from, slot, position.map(|position| position.frontier));
@@ -224,10 +221,10 @@ impl Member {
         if is_accepted && count_rivals(&self.membership.candidates) >= self.config.limits.candidates {
             self.membership.candidates.evict_waiting_candidate(identity.key, frontier.is_some(), shares_cap);
         }
-        let (expiry_time, count) = (self.now + HOLD_LIFETIME, count_rivals(&self.membership.candidates));
+        let (lease, count) = (Lease::new(self.now, HOLD_LIFETIME), count_rivals(&self.membership.candidates));
         match self.membership.candidates.find_mut(identity.key) {
-            Some(candidate) if is_stuck => candidate.expiry_time = self.now,
-            Some(candidate) if is_accepted => candidate.expiry_time = expiry_time,
+            Some(candidate) if is_stuck => candidate.lease = Lease::new(self.now, Duration::ZERO),
+            Some(candidate) if is_accepted => candidate.lease = lease,
             None if is_accepted && !Cap::Candidates.mark_if(count >= self.config.limits.candidates) => {
                 self.membership.candidates.0.push(Candidate {
                     identity,
@@ -238,7 +235,7 @@ impl Member {
                     stage: PrefillStage::Waiting,
                     base: None,
                     first_needed_range: 0,
-                    expiry_time,
+                    lease,
                     frontier: None,
                     progress_time: self.now,
                     hold_time: self.now,

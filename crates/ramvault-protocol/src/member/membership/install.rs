@@ -2,18 +2,11 @@
 
 use std::sync::Arc;
 
-use crate::backoff::{compute_backoff, is_due};
+use crate::backoff::RetryTimer;
 use crate::member::replication::Sequence;
 use crate::member::{Member, Role};
 use crate::message::Body;
-use crate::{Destination, Record, Segment, Slot, SlotSet, Timestamp};
-
-/// Repeats a blank enclave's `Join`, or a listed member's record to the addresses of vacant slots.
-#[derive(Default)]
-pub(super) struct Announcer {
-    pub deadline: Option<Timestamp>,
-    attempt_count: u32,
-}
+use crate::{Destination, Record, Segment, Slot, SlotSet};
 
 impl Member {
     /// Tells a blank enclave that a member of its slot, which joined in `join_segment` or earlier, may be alive.
@@ -122,7 +115,7 @@ impl Member {
         self.end_prefill(Role::Retired);
         self.recovery.cancel_requests();
         self.loopback.clear();
-        self.membership.announcer = Announcer::default();
+        self.membership.announcement_timer = None;
     }
 
     pub(in crate::member) fn list_other_addresses(&self) -> SlotSet {
@@ -138,17 +131,14 @@ impl Member {
     pub(in crate::member) fn schedule_announcement(&mut self) {
         let has_vacancy = self.record.slots.iter().any(|occupancy| occupancy.member.is_none());
         let is_needed = self.should_join() || (self.is_listed() && has_vacancy);
-        self.membership.announcer = Announcer { deadline: is_needed.then_some(self.now), attempt_count: 0 };
+        self.membership.announcement_timer = is_needed.then(|| RetryTimer::new(self.now));
     }
 
     pub(in crate::member) fn handle_announcement_timeout(&mut self) {
-        if !is_due(self.membership.announcer.deadline, self.now) {
+        let timer = self.membership.announcement_timer.as_mut();
+        if !timer.is_some_and(|timer| timer.start_attempt(self.now, self.config.retry_timeout)) {
             return;
         }
-        self.membership.announcer.deadline = Some(
-            self.now + compute_backoff(self.config.retry_timeout, self.membership.announcer.attempt_count),
-        );
-        self.membership.announcer.attempt_count = self.membership.announcer.attempt_count.saturating_add(1);
         let (own_slot, occupied) = (self.slot, self.record.get_occupied_slots());
         for slot in self.list_other_addresses().iter() {
             if self.should_join() {

@@ -14,11 +14,10 @@ pub(super) use self::candidates::{COPY_REQUEST_ID, Candidate};
 use self::dead_members::DeadMembers;
 use self::hints::Hints;
 pub(super) use self::hints::Targets;
-use self::install::Announcer;
 use self::peers::Peers;
 use self::replacement::Replacement;
 use super::Member;
-use crate::backoff::find_earliest;
+use crate::backoff::{RetryTimer, find_earliest};
 use crate::{DomainId, NodeKey, Record, Segment, Timestamp};
 
 pub(super) struct Membership {
@@ -26,7 +25,8 @@ pub(super) struct Membership {
     domain: Option<DomainId>,
     peers: Peers,
     candidates: Candidates,
-    announcer: Announcer,
+    /// Repeats a blank enclave's `Join`, or a listed member's record to the addresses of vacant slots.
+    announcement_timer: Option<RetryTimer>,
     replacement: Option<Replacement>,
     /// The occupancy that this enclave's last `Join` named.
     joined_segment: Option<Segment>,
@@ -43,7 +43,7 @@ impl Membership {
             domain: None,
             peers: Peers::new(record),
             candidates: Candidates::default(),
-            announcer: Announcer::default(),
+            announcement_timer: None,
             replacement: None,
             joined_segment: None,
             incumbent: None,
@@ -70,7 +70,7 @@ impl Membership {
     }
 
     pub fn get_announcement_deadline(&self) -> Option<Timestamp> {
-        self.announcer.deadline
+        self.announcement_timer.map(|timer| timer.deadline())
     }
 }
 
@@ -78,8 +78,8 @@ impl Member {
     /// Returns the earliest deadline of a listed member.
     pub(super) fn get_membership_deadline(&self) -> Option<Timestamp> {
         find_earliest([
-            self.membership.announcer.deadline,
-            self.membership.replacement.as_ref().and_then(|replacement| replacement.deadline),
+            self.membership.get_announcement_deadline(),
+            self.membership.replacement.as_ref().map(|replacement| replacement.timer.deadline()),
             self.membership.peers.status_deadline,
             self.get_candidate_deadline(),
         ])

@@ -5,18 +5,17 @@
 
 use std::sync::Arc;
 
-use crate::backoff::{compute_backoff, is_due};
+use crate::backoff::RetryTimer;
 use crate::member::Member;
 use crate::message::Body;
-use crate::{Destination, NodeKey, Record, Timestamp};
+use crate::{Destination, NodeKey, Record};
 
 pub(super) struct Replacement {
     /// The newest known record. It gives this member's slot to another.
     record: Arc<Record>,
     /// The members that have sent such a record, at most a blocking quorum.
     informed_keys: Vec<NodeKey>,
-    pub deadline: Option<Timestamp>,
-    attempt_count: u32,
+    pub timer: RetryTimer,
 }
 
 impl Member {
@@ -30,8 +29,7 @@ impl Member {
         let replacement = self.membership.replacement.get_or_insert_with(|| Replacement {
             record: record.clone(),
             informed_keys: Vec::new(),
-            deadline: Some(self.now),
-            attempt_count: 0,
+            timer: RetryTimer::new(self.now),
         });
         if record.find_slot(sender).is_some() && !replacement.informed_keys.contains(&sender) {
             replacement.informed_keys.push(sender);
@@ -50,14 +48,10 @@ impl Member {
 
     /// Sends the record to its members. Each answers the `GetRecord`, which has an older segment.
     pub(in crate::member) fn handle_replacement_timeout(&mut self) {
-        let Some(replacement) =
-            self.membership.replacement.as_mut().filter(|other| is_due(other.deadline, self.now))
-        else {
+        let Some(replacement) = &mut self.membership.replacement else { return };
+        if !replacement.timer.start_attempt(self.now, self.config.retry_timeout) {
             return;
-        };
-        replacement.deadline =
-            Some(self.now + compute_backoff(self.config.retry_timeout, replacement.attempt_count));
-        replacement.attempt_count = replacement.attempt_count.saturating_add(1);
+        }
         let record = replacement.record.clone();
         for (slot, member) in record.iter_members() {
             self.send(Destination::Member(slot, member.key), Body::Record(record.clone()));

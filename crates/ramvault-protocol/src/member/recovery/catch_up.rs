@@ -11,6 +11,7 @@ use crate::member::Member;
 use crate::member::evidence::{DamageProof, ExhaustionProof, OmissionProof};
 use crate::member::membership::Targets;
 use crate::message::Body;
+use crate::request_tracker::RequestTracker;
 use crate::writer::DEFAULT_TAIL_LIMIT;
 use crate::{Cap, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
@@ -57,8 +58,8 @@ struct Request {
     declined: SlotSet,
     replies: Vec<Reply>,
     partial_replies: Vec<Reply>,
-    /// The `probe_id` that followed the last attempt, and the peers that have not answered it.
-    probe: Option<(u64, SlotSet)>,
+    /// The probe that followed the last attempt.
+    tracker: RequestTracker,
 }
 
 impl Request {
@@ -239,7 +240,6 @@ impl Member {
         }
     }
 
-    /// A link keeps its order, so a peer that answers the probe first has no reply queued on it.
     fn probe_unanswered_peers(&mut self) {
         // Voters ignore a candidate's probe, and no call waits for a candidate.
         if !self.is_listed() {
@@ -248,7 +248,7 @@ impl Member {
         let probe_id = self.create_request_id();
         let Some(request) = &mut self.recovery.catch_up.request else { return };
         let unanswered = request.asked.difference(request.get_answered_slots());
-        request.probe = Some((probe_id, unanswered));
+        request.tracker = RequestTracker::new(probe_id, unanswered);
         self.send_request(unanswered, &Body::Probe { probe_id });
     }
 
@@ -259,11 +259,7 @@ impl Member {
         };
         let Some(request) = &mut self.recovery.catch_up.request else { return };
         let (request_id, answered) = (request.request_id, request.get_answered_slots());
-        if let Some((expected_id, probed_slots)) = &mut request.probe
-            && *expected_id == probe_id
-            && probed_slots.difference(answered).contains(from)
-        {
-            *probed_slots = probed_slots.difference(SlotSet::from_iter([from]));
+        if !request.tracker.handle_answer(from, probe_id).difference(answered).is_empty() {
             let until = self.choose_request_end(need);
             self.send_to_slot(from, Body::CatchUp { request_id, after: need.after, until });
         }
@@ -291,10 +287,10 @@ impl Member {
             declined: SlotSet::default(),
             replies: Vec::new(),
             partial_replies: Vec::new(),
-            probe: None,
+            tracker: RequestTracker::default(),
         };
         let mut request = self.recovery.catch_up.request.take().unwrap_or_else(|| Box::new(new_request));
-        request.probe = None;
+        request.tracker = RequestTracker::default();
         let until = self.choose_request_end(need);
         let body = Body::CatchUp { request_id: request.request_id, after: need.after, until };
         request.asked = request.asked.union(self.ask_targets(sources, &body));

@@ -13,6 +13,7 @@ use crate::member::Member;
 use crate::member::membership::Targets;
 use crate::member::replication::ReplyKind;
 use crate::message::{Body, Fetch};
+use crate::request_tracker::RequestTracker;
 use crate::{Cap, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 /// A gather with a quorum stops waiting for the other voters after this many timeouts.
@@ -44,8 +45,8 @@ pub(super) struct GatherTask {
     pub restarted_slots: SlotSet,
     start_time: Timestamp,
     attempt_count: u32,
-    /// The sources that were sent a loss probe after their last request.
-    probed_slots: SlotSet,
+    /// The loss probes that followed the last request, which have the gather's `request_id`.
+    tracker: RequestTracker,
     /// The slots whose retained shards arrived before a majority of answers. They are asked again after it.
     pub deferred_slots: SlotSet,
     /// Set once the answers may suffice.
@@ -134,7 +135,7 @@ impl Member {
             restarted_slots: self.list_restarted_slots(),
             start_time: self.now,
             attempt_count: 0,
-            probed_slots: SlotSet::default(),
+            tracker: RequestTracker::default(),
             deferred_slots: SlotSet::default(),
             decode: None,
         };
@@ -227,7 +228,8 @@ impl Member {
             if task.attempt_count <= MAX_ATTEMPTS {
                 if let Purpose::Refill { range } = task.purpose {
                     self.send_refill_pending(range, task.gather.request.position);
-                    (task.gather.asked, task.probed_slots) = (task.gather.asked.union(awaited), awaited);
+                    task.gather.asked = task.gather.asked.union(awaited);
+                    task.tracker = RequestTracker::new(task.gather.request.request_id, awaited);
                     self.send_loss_probe(awaited, task.gather.request.request_id);
                 }
                 self.ask_remaining_sources(&mut task);
@@ -236,8 +238,7 @@ impl Member {
         }
     }
 
-    /// Sends a `Fetch` without sectors. Its small answer follows a reply that is queued on a slow link, so it
-    /// arrives first only if the request or the reply was lost.
+    /// Sends the probe of a [`RequestTracker`] as a `Fetch` without sectors, which waits behind the earlier ones.
     pub(super) fn send_loss_probe(&mut self, slots: SlotSet, request_id: u64) {
         self.send_request(
             slots,
@@ -247,13 +248,13 @@ impl Member {
 
     fn handle_loss_probe_reply(&mut self, from: Slot, request_id: u64) {
         let Some(task_index) = self.find_gather(request_id) else {
-            return self.handle_lost_range(request_id);
+            return self.handle_lost_range(from, request_id);
         };
         let mut task = self.recovery.gathers.swap_remove(task_index);
-        if task.probed_slots.difference(task.gather.get_answered_slots()).contains(from) {
-            let source = SlotSet::from_iter([from]);
-            task.probed_slots = task.probed_slots.difference(source);
-            self.ask_sources(&mut task, source.into());
+        let lost_slots =
+            task.tracker.handle_answer(from, request_id).difference(task.gather.get_answered_slots());
+        if !lost_slots.is_empty() {
+            self.ask_sources(&mut task, lost_slots.into());
         }
         self.recovery.gathers.push(task);
     }

@@ -10,7 +10,8 @@ use crate::member::membership::Targets;
 use crate::member::storage::Origin;
 use crate::member::{Member, RefillMode, Role};
 use crate::message::Body;
-use crate::{Cap, Content, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::request_tracker::RequestTracker;
+use crate::{Backoff, Cap, Content, Lease, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 /// After this many attempts at a range, a joiner no longer trusts its guess of who votes.
 const MAX_VOTER_ATTEMPTS: u32 = 2;
@@ -28,10 +29,9 @@ const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
 #[derive(Clone, Copy)]
 pub(super) struct HostLimit {
     range_count: usize,
-    expiry_time: Timestamp,
+    lease: Lease,
 }
 
-#[derive(Clone, Copy)]
 struct OpenRange {
     deadline: Timestamp,
     request_time: Timestamp,
@@ -40,10 +40,10 @@ struct OpenRange {
     /// Every decoder that was asked, and when the first one was.
     asked: SlotSet,
     open_time: Timestamp,
-    /// When the last `RefillPending` expires.
-    pending_until: Timestamp,
-    /// The `request_id` of the loss probes to `decoder`, until it has answered one.
-    probe_id: Option<u64>,
+    /// Each `RefillPending` renews it.
+    pending_lease: Lease,
+    /// The loss probes to `decoder`, which share one id.
+    tracker: RequestTracker,
     /// The decoders in a row that have answered nothing.
     silence_count: u32,
 }
@@ -57,8 +57,8 @@ impl OpenRange {
             decoder: SlotSet::default(),
             asked: SlotSet::default(),
             open_time: now,
-            pending_until: now,
-            probe_id: None,
+            pending_lease: Lease::default(),
+            tracker: RequestTracker::default(),
             silence_count: 0,
         }
     }
@@ -91,7 +91,7 @@ impl Refill {
         let has_next = (self.next_range as usize) < self.is_done.len();
         let is_deferred = Cap::RefillWindow.mark_if(has_next && self.open_ranges.len() >= self.window.size());
         let reached_limit = host_limit.filter(|limit| self.open_ranges.len() >= limit.range_count);
-        let earliest_time = reached_limit.map_or(self.started, |limit| limit.expiry_time);
+        let earliest_time = reached_limit.map_or(self.started, |limit| limit.lease.expiry_time());
         (has_next && !is_deferred)
             .then(|| earliest_time.max(self.started + self.range_interval * self.next_range))
     }
@@ -105,7 +105,7 @@ impl Member {
         let range_count = self.refill_ranges.scale_limit(range_count) as usize;
         let is_resumed = self.is_refill_paused() && range_count > 0;
         self.recovery.host_refill_limit =
-            Some(HostLimit { range_count, expiry_time: now + HOST_LIMIT_LIFETIME });
+            Some(HostLimit { range_count, lease: Lease::new(now, HOST_LIMIT_LIFETIME) });
         if let Some(prefill) = self.recovery.prefill.as_mut().filter(|_| is_resumed) {
             prefill.request_now(now);
         }
@@ -122,7 +122,7 @@ impl Member {
     pub(super) fn is_refill_paused(&self) -> bool {
         self.recovery
             .host_refill_limit
-            .is_some_and(|limit| limit.range_count == 0 && self.now < limit.expiry_time)
+            .is_some_and(|limit| limit.range_count == 0 && limit.lease.is_valid(self.now))
     }
 
     pub(in crate::member) fn start_refill(&mut self, base: Version) {
@@ -187,7 +187,7 @@ impl Member {
                 continue;
             }
             let silence_timeout = self.get_silence_timeout(open_range.silence_count, refill.latency);
-            match open_range.probe_id {
+            match open_range.tracker.get_probe_id() {
                 Some(probe_id) if now < open_range.request_time + silence_timeout => {
                     self.send_loss_probe(open_range.decoder, probe_id);
                     let probe_time = now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(1));
@@ -200,7 +200,7 @@ impl Member {
             let decoder = self.choose_decoder(range, open_range.attempt_count);
             open_range.decoder = self.ask_targets(decoder, &Body::Refill { range, first_needed_range });
             open_range.asked = open_range.asked.union(open_range.decoder);
-            open_range.probe_id = Some(self.create_request_id());
+            open_range.tracker = RequestTracker::new(self.create_request_id(), open_range.decoder);
             // Longer than the decoder's own first timeout, after which it replaces a dead source.
             open_range.deadline = now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(2));
             open_range.request_time = now;
@@ -212,23 +212,24 @@ impl Member {
     /// A reply that is on its way gets a multiple of the other ranges' `latency`, so a single slow decoder is replaced.
     fn should_postpone_range_retry(&self, open_range: &OpenRange, latency: Option<Duration>) -> bool {
         let delay = latency.map_or(MAX_RETRY_DELAY, |latency| (latency * 2).max(self.get_fetch_timeout(1)));
-        let delay = delay.saturating_mul(2_u32.saturating_pow(open_range.attempt_count)).min(MAX_RETRY_DELAY);
-        (self.now < open_range.pending_until || self.guess_is_any_sending(open_range.asked))
+        let delay = Backoff::new(delay, MAX_RETRY_DELAY).get_delay(open_range.attempt_count);
+        (open_range.pending_lease.is_valid(self.now) || self.guess_is_any_sending(open_range.asked))
             && self.now < open_range.request_time + delay
     }
 
     /// Starts at the first retry's timeout, or at twice the other ranges' `latency`, and grows fourfold with each silence.
     fn get_silence_timeout(&self, silence_count: u32, latency: Option<Duration>) -> Duration {
         let timeout = self.get_fetch_timeout(2).max(latency.unwrap_or_default() * 2);
-        timeout.saturating_mul(4_u32.saturating_pow(silence_count)).min(MAX_SILENCE_TIMEOUT)
+        Backoff::new(timeout, MAX_SILENCE_TIMEOUT).get_delay(silence_count.saturating_mul(2))
     }
 
-    /// The decoder has answered a loss probe, so it has no reply on its way.
-    pub(super) fn handle_lost_range(&mut self, probe_id: u64) {
-        let mut open_ranges =
-            self.recovery.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut());
-        if let Some(open_range) = open_ranges.find(|open_range| open_range.probe_id == Some(probe_id)) {
-            (open_range.probe_id, open_range.deadline) = (None, self.now);
+    /// Requests the range of `probe_id` again at once, because the decoder `from` has no reply on its way.
+    pub(super) fn handle_lost_range(&mut self, from: Slot, probe_id: u64) {
+        let open_ranges = self.recovery.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut());
+        for open_range in open_ranges {
+            if !open_range.tracker.handle_answer(from, probe_id).is_empty() {
+                open_range.deadline = self.now;
+            }
         }
     }
 
@@ -236,7 +237,7 @@ impl Member {
         if let Some(open_range) =
             self.recovery.refill.as_mut().and_then(|refill| refill.open_ranges.get_mut(&range))
         {
-            open_range.pending_until = self.now + PENDING_LIFETIME;
+            open_range.pending_lease = Lease::new(self.now, PENDING_LIFETIME);
         }
     }
 
@@ -246,7 +247,7 @@ impl Member {
         for open_range in open_ranges.filter(|open_range| open_range.decoder.contains(slot)) {
             // Later attempts ask any member, and would repeat without a pause if no voter answers.
             if open_range.attempt_count <= MAX_VOTER_ATTEMPTS {
-                (open_range.probe_id, open_range.deadline) = (None, self.now);
+                (open_range.tracker, open_range.deadline) = (RequestTracker::default(), self.now);
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::member::{Member, Role};
-use crate::{SlotSet, Timestamp};
+use crate::{Lease, SlotSet, Timestamp};
 
 /// A host repeats its request every second, and withdraws it by stopping.
 const LEAVE_LIFETIME: Duration = Duration::from_secs(3);
@@ -27,7 +27,7 @@ pub(super) struct LeaveRequest {
     leaving_slots: SlotSet,
     /// Whether the member stays unless a successor takes its slot in the same record.
     needs_successor: bool,
-    expiry_time: Timestamp,
+    lease: Lease,
     refusal: Option<LeaveRefusal>,
 }
 
@@ -67,7 +67,7 @@ impl Member {
             required_count: self.geometry.read_quorum() + usize::from(margin),
             leaving_slots: co_leaving_slots.union([self.slot].into_iter().collect()),
             needs_successor,
-            expiry_time: self.now + LEAVE_LIFETIME,
+            lease: Lease::new(self.now, LEAVE_LIFETIME),
             refusal: previous.as_ref().and_then(|request| request.refusal),
         });
         if self.has_leave_reason() && previous.is_none_or(|request| request.needs_successor) {
@@ -76,7 +76,7 @@ impl Member {
     }
 
     pub(in crate::member) fn has_current_leave_request(&self) -> bool {
-        self.seal.reasons.leave.as_ref().is_some_and(|request| self.now < request.expiry_time)
+        self.seal.reasons.leave.as_ref().is_some_and(|request| request.lease.is_valid(self.now))
     }
 
     pub(in crate::member) fn expects_planned_seal(&self) -> bool {
@@ -123,7 +123,7 @@ impl Member {
     }
 
     pub(super) fn expire_leave_request(&mut self) {
-        self.seal.reasons.leave.take_if(|request| request.expiry_time <= self.now);
+        self.seal.reasons.leave.take_if(|request| !request.lease.is_valid(self.now));
         if !self.may_vacate_slot() {
             self.seal.tag_check = None;
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::member::Member;
 use crate::message::{Body, ChangeLifecycle};
-use crate::{Destination, Lifecycle, LifecycleHistory, NodeKey, Record, Timestamp};
+use crate::{Destination, Lease, Lifecycle, LifecycleHistory, NodeKey, Record};
 
 /// The owner repeats its request with a newer challenge at least once a second, so an older one was given up.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(3);
@@ -12,7 +12,7 @@ const REQUEST_LIFETIME: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy)]
 pub(super) struct LifecycleRequest {
     pub lifecycle: Lifecycle,
-    expiry_time: Timestamp,
+    lease: Lease,
 }
 
 impl Member {
@@ -24,18 +24,22 @@ impl Member {
     ) {
         self.expire_lifecycle_request();
         let Some(challenge) = challenge else { return };
-        let expiry_time = challenge.min(self.now) + REQUEST_LIFETIME;
+        let lease = Lease::from_challenge(challenge, self.now, REQUEST_LIFETIME);
         if !self.record.lifecycle.can_change_to(lifecycle, self.record.format) {
             self.counters.refused_messages += 1;
-        } else if self.seal.reasons.lifecycle.map_or(self.now, |pending| pending.expiry_time) < expiry_time
-            && self.seal.reasons.lifecycle.replace(LifecycleRequest { lifecycle, expiry_time }).is_none()
+        } else if self
+            .seal
+            .reasons
+            .lifecycle
+            .map_or(lease.is_valid(self.now), |pending| pending.lease < lease)
+            && self.seal.reasons.lifecycle.replace(LifecycleRequest { lifecycle, lease }).is_none()
         {
             self.add_request();
         }
     }
 
     pub(super) fn expire_lifecycle_request(&mut self) {
-        self.seal.reasons.lifecycle.take_if(|request| request.expiry_time <= self.now);
+        self.seal.reasons.lifecycle.take_if(|request| !request.lease.is_valid(self.now));
     }
 
     /// A new owner wins: it was promised the old lifecycle, and its writes would outdate a copy.

@@ -3,12 +3,12 @@
 use super::proposal_reasons::ProbeResult;
 use crate::member::Member;
 use crate::member::evidence::MajorityProof;
-use crate::{Record, RecordFormat, RecoverError, RecoverOrder, Release, SlotSet, Timestamp, Version};
+use crate::{Lease, Record, RecordFormat, RecoverError, RecoverOrder, Release, SlotSet, Timestamp, Version};
 
 /// A [`RecoverOrder`] for the current segment.
 pub(super) struct RecoveryRequest {
     dead_slots: SlotSet,
-    expiry_time: Timestamp,
+    lease: Lease,
 }
 
 impl Member {
@@ -27,13 +27,13 @@ impl Member {
         let &(_, challenge) = (order.challenges.iter())
             .find(|&&(key, challenge)| key == self.identity.key && challenge <= now)
             .ok_or(RecoverError::NoChallenge)?;
-        let expiry_time = challenge + RecoverOrder::LIFETIME;
-        if expiry_time <= now {
+        let lease = Lease::new(challenge, RecoverOrder::LIFETIME);
+        if !lease.is_valid(now) {
             return Err(RecoverError::Expired { age: now - challenge });
         }
         let find_slot = |&key| self.record.find_slot(key).ok_or(RecoverError::UnknownMember { key });
         let dead_slots = order.dead_keys.iter().map(find_slot).collect::<Result<_, _>>()?;
-        self.seal.reasons.recovery = Some(RecoveryRequest { dead_slots, expiry_time });
+        self.seal.reasons.recovery = Some(RecoveryRequest { dead_slots, lease });
         self.add_request();
         Ok(())
     }
@@ -56,7 +56,7 @@ impl Member {
     /// Returns the slots whose members a majority seal may remove. With spares it loses every sector at rest, so
     /// only an operator may decide that.
     fn list_removable_slots(&self) -> SlotSet {
-        let request = self.seal.reasons.recovery.as_ref().filter(|request| self.now < request.expiry_time);
+        let request = self.seal.reasons.recovery.as_ref().filter(|request| request.lease.is_valid(self.now));
         let ordered_slots = request.map(|request| request.dead_slots).unwrap_or_default();
         if self.geometry.has_spares() {
             ordered_slots

@@ -14,8 +14,8 @@ mod tag_check;
 use self::acceptor::Acceptor;
 pub(super) use self::acceptor::LevelRequest;
 pub use self::leave::{LeaveRefusal, UNATTAINABLE_MARGIN};
+pub(super) use self::proposal_reasons::ProbeResult;
 use self::proposal_reasons::Reasons;
-pub(super) use self::proposal_reasons::{FilledCandidate, ProbeResult};
 use self::proposer::Proposer;
 use self::tag_check::TagCheck;
 use super::Member;
@@ -54,10 +54,6 @@ impl Seal {
 
     pub fn has_domain_update(&self) -> bool {
         self.reasons.has_domain_update
-    }
-
-    pub fn add_filled_candidate(&mut self, slot: Slot, candidate: FilledCandidate) {
-        self.reasons.add_filled_candidate(slot, candidate);
     }
 
     pub fn record_linked_voter(&mut self, slot: Slot) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::member::Member;
 use crate::message::{Attach, Body, OwnerQuery, Presence};
-use crate::{Destination, Lifecycle, NodeKey, Owner, Record, Timestamp};
+use crate::{Destination, Lease, Lifecycle, NodeKey, Owner, Record, Timestamp};
 
 /// How long after its challenge a request may still fence the owner. A signer repeats its request, with
 /// a newer challenge, at least once a second, so an older request is from one that has given up.
@@ -15,13 +15,15 @@ const ATTACH_LIFETIME: Duration = Duration::from_secs(3);
 pub(super) struct OwnerRequest {
     pub owner: Owner,
     lifecycle: Lifecycle,
-    expiry_time: Timestamp,
+    lease: Lease,
 }
 
 impl OwnerRequest {
     /// Returns true if the record after `record` may grant the request.
     pub fn is_valid(&self, record: &Record, now: Timestamp) -> bool {
-        now < self.expiry_time && self.owner.epoch > record.get_epoch() && self.lifecycle == record.lifecycle
+        self.lease.is_valid(now)
+            && self.owner.epoch > record.get_epoch()
+            && self.lifecycle == record.lifecycle
     }
 }
 
@@ -73,7 +75,7 @@ impl Member {
         let request = OwnerRequest {
             owner: Owner { key, epoch: attach.epoch, is_version_2: true },
             lifecycle: attach.lifecycle,
-            expiry_time: challenge.min(self.now) + ATTACH_LIFETIME,
+            lease: Lease::from_challenge(challenge, self.now, ATTACH_LIFETIME),
         };
         if attach.lifecycle != self.record.lifecycle {
             self.refuse_attach(key);
@@ -84,7 +86,7 @@ impl Member {
         self.expire_owner_request();
         match &mut self.seal.reasons.owner {
             Some(pending) if pending.owner == request.owner => {
-                pending.expiry_time = pending.expiry_time.max(request.expiry_time);
+                pending.lease = pending.lease.max(request.lease);
             }
             Some(pending) if pending.owner.epoch >= request.owner.epoch => {}
             pending => {

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::{Slot, Timestamp};
+use crate::{Lease, Slot, Timestamp};
 
 /// A count delays the seal if its proposer dies, so it expires.
 const COUNT_LIFETIME: Duration = Duration::from_secs(30);
@@ -13,7 +13,7 @@ const COUNT_LIFETIME: Duration = Duration::from_secs(30);
 #[derive(Default)]
 struct Count {
     segment_count: u32,
-    expiry_time: Timestamp,
+    lease: Lease,
 }
 
 #[derive(Default)]
@@ -42,17 +42,17 @@ impl Preemptions {
     pub fn get_count(&self, now: Timestamp, own_slot: Slot) -> u32 {
         let request = self.last_request.filter(|&(proposer, _)| proposer != own_slot);
         let count = request.and_then(|(proposer, _)| self.counts.get(&proposer));
-        count.filter(|count| now < count.expiry_time).map_or(0, |count| count.segment_count)
+        count.filter(|count| count.lease.is_valid(now)).map_or(0, |count| count.segment_count)
     }
 
     /// Returns the proposer that was preempted in the last segment.
     pub fn enter_segment(&mut self, now: Timestamp) -> Option<Slot> {
         self.last_request = None;
-        self.counts.retain(|_, count| now < count.expiry_time);
+        self.counts.retain(|_, count| count.lease.is_valid(now));
         if let Some(slot) = self.preempted_slot {
             let count = self.counts.entry(slot).or_default();
             count.segment_count = count.segment_count.saturating_add(1);
-            count.expiry_time = now + COUNT_LIFETIME;
+            count.lease = Lease::new(now, COUNT_LIFETIME);
         }
         self.preempted_slot.take()
     }

@@ -12,7 +12,9 @@ use super::owner_request::OwnerRequest;
 use crate::backoff::find_earliest;
 use crate::member::evidence::RemovalProof;
 use crate::member::{Member, PrefillStage};
-use crate::{DomainId, Identity, Record, Release, Segment, Slot, SlotDomains, SlotSet, Timestamp, Version};
+use crate::{
+    DomainId, Identity, Lease, Record, Release, Segment, Slot, SlotDomains, SlotSet, Timestamp, Version,
+};
 
 /// A joiner repeats its request at least once a second, so an older request is from a dead one.
 const JOIN_LIFETIME: Duration = Duration::from_secs(3);
@@ -23,15 +25,15 @@ struct JoinRequest {
     replaces: Segment,
     /// How many undamaged voters must remain. It is 0 without a margin, and for a vacant slot.
     required_count: usize,
-    last_received: Timestamp,
+    lease: Lease,
 }
 
 /// A candidate that has shards. A majority seal lists it as a joiner.
-pub(in crate::member) struct FilledCandidate {
-    pub identity: Identity,
-    pub domain: Option<DomainId>,
-    pub stage: PrefillStage,
-    pub last_received: Timestamp,
+struct FilledCandidate {
+    identity: Identity,
+    domain: Option<DomainId>,
+    stage: PrefillStage,
+    lease: Lease,
 }
 
 /// Authenticated requests that wait for a record.
@@ -66,18 +68,6 @@ impl Reasons {
         self.leave.is_some() || self.joins.values().any(|join| join.required_count > 0)
     }
 
-    /// Keeps the live candidate of `slot` that has the highest `stage`.
-    pub fn add_filled_candidate(&mut self, slot: Slot, candidate: FilledCandidate) {
-        let has_better_rival = self.filled_candidates.get(&slot).is_some_and(|other| {
-            other.identity != candidate.identity
-                && other.stage > candidate.stage
-                && candidate.last_received < other.last_received + JOIN_LIFETIME
-        });
-        if !has_better_rival {
-            self.filled_candidates.insert(slot, candidate);
-        }
-    }
-
     /// Returns the enclaves that still repeat their request, those with shards first if `needs_tables`. Otherwise a
     /// joiner has its slot, because its host reports its exit, while a dead candidate may block the next seal.
     pub fn iter_joiners(
@@ -85,14 +75,12 @@ impl Reasons {
         now: Timestamp,
         needs_tables: bool,
     ) -> impl Iterator<Item = (Slot, Identity, Option<DomainId>)> {
-        let has_live_joiner =
-            move |slot| self.joins.get(slot).is_some_and(|join| now < join.last_received + JOIN_LIFETIME);
+        let has_live_joiner = move |slot| self.joins.get(slot).is_some_and(|join| join.lease.is_valid(now));
         let candidates = (self.filled_candidates.iter())
             .filter(move |(slot, _)| needs_tables || !has_live_joiner(slot))
-            .map(|(&slot, other)| (other.last_received, (slot, other.identity, other.domain)));
-        let joins =
-            self.joins.iter().map(|(&slot, join)| (join.last_received, (slot, join.joiner, join.domain)));
-        candidates.chain(joins).filter(move |&(time, _)| now < time + JOIN_LIFETIME).map(|(_, joiner)| joiner)
+            .map(|(&slot, other)| (other.lease, (slot, other.identity, other.domain)));
+        let joins = self.joins.iter().map(|(&slot, join)| (join.lease, (slot, join.joiner, join.domain)));
+        candidates.chain(joins).filter(move |(lease, _)| lease.is_valid(now)).map(|(_, joiner)| joiner)
     }
 
     /// Keeps the requests that `record` neither grants nor outdates.
@@ -157,7 +145,13 @@ impl Member {
         }
         let has_margin = margin > 0 && occupancy.member.is_some();
         let required_count = if has_margin { self.geometry.read_quorum() + usize::from(margin) } else { 0 };
-        let request = JoinRequest { joiner, domain, replaces, required_count, last_received: self.now };
+        let request = JoinRequest {
+            joiner,
+            domain,
+            replaces,
+            required_count,
+            lease: Lease::new(self.now, JOIN_LIFETIME),
+        };
         if self.seal.reasons.joins.insert(slot, request).is_none() {
             self.add_request();
             self.restart_waiting_probe();
@@ -189,6 +183,24 @@ impl Member {
         if is_satisfied && min_release > self.seal.reasons.min_release.unwrap_or(self.record.min_release) {
             self.seal.reasons.min_release = Some(min_release);
             self.add_request();
+        }
+    }
+
+    /// Of the live candidates for `slot` that have shards, keeps the one with the highest `stage`.
+    pub(in crate::member) fn add_filled_candidate(
+        &mut self,
+        identity: Identity,
+        slot: Slot,
+        domain: Option<DomainId>,
+        stage: PrefillStage,
+    ) {
+        let candidates = &mut self.seal.reasons.filled_candidates;
+        let has_better_rival = candidates.get(&slot).is_some_and(|other| {
+            other.identity != identity && other.stage > stage && other.lease.is_valid(self.now)
+        });
+        if !has_better_rival {
+            let lease = Lease::new(self.now, JOIN_LIFETIME);
+            candidates.insert(slot, FilledCandidate { identity, domain, stage, lease });
         }
     }
 
@@ -253,7 +265,7 @@ impl Member {
         self.seal.reasons.joins.retain(|&slot, join| {
             !probe.answered.contains(slot)
                 && probe.undamaged_voters.len() >= join.required_count
-                && now < join.last_received + JOIN_LIFETIME
+                && join.lease.is_valid(now)
         });
         self.seal.reasons.swap_slots =
             self.collect_swap_promises(self.seal.reasons.swap_slots.difference(probe.answered));

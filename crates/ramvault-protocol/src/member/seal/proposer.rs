@@ -10,7 +10,7 @@ use crate::log_position::{LogPosition, find_durable_version};
 use crate::member::Member;
 use crate::member::evidence::PromiseProof;
 use crate::message::{Ballot, Body};
-use crate::{Destination, Record, RecordFormat, Slot, SlotSet, Timestamp, Version};
+use crate::{Backoff, Destination, Record, RecordFormat, Slot, SlotSet, Timestamp, Version};
 
 /// A phase is abandoned after this many retransmissions without a new answer.
 const MAX_PHASE_RETRIES: u32 = 3;
@@ -231,7 +231,7 @@ impl Member {
             (self.get_min_yield_time(), self.seal.proposer.preemptions.get_count(self.now, self.slot));
         let is_announced = self.record.format >= RecordFormat::V6;
         let max_time = if is_announced { MAX_PREEMPTED_YIELD_TIME } else { MAX_YIELD_TIME };
-        let yield_time = min_time.saturating_mul(4_u32.saturating_pow(preemption_count)).min(max_time);
+        let yield_time = Backoff::new(min_time, max_time).get_delay(preemption_count.saturating_mul(2));
         let phase_time =
             self.get_promised_round_trip().saturating_mul(ROUND_TRIPS_PER_PHASE).min(MAX_YIELD_TIME);
         let backoff = compute_backoff(min_time, self.seal.proposer.failure_count).max(yield_time);
