@@ -232,7 +232,7 @@ The supervisor and the operator's commands are models, and each is tested on rea
 
 ## Scripted schedules
 
-`ramvault_harness::simulator::Cluster` is the same cluster under a script's control, with the same oracle. `RAMVAULT_TRACE=1` prints its steps.
+`ramvault_simulator::Cluster` is the same cluster under a script's control, with the same oracle. `RAMVAULT_TRACE=1` prints its steps.
 
 ```rust
 let mut cluster = Cluster::new(ClusterConfig::new(10, 3));
@@ -244,7 +244,7 @@ cluster.remove_rule(isolation);
 assert_eq!(cluster.read(writer, 0), ReadValue::Written(42));
 ```
 
-| tests in `crates/ramvault-harness/tests` | content |
+| tests in `crates/ramvault-simulator/tests` | content |
 |---|---|
 | `simulator/fault_latency.rs` | the longest call while members fail under load |
 | `simulator/join_seal.rs` | the seals and resends that the joins of one failure cause |

@@ -5,11 +5,11 @@ proves that it reached the situation, asserts the result, and then requires full
 checks the protocol's invariants after every step.
 
 ```sh
-cargo test -p ramvault-harness --test schedules                                # all, in a few seconds
-RAMVAULT_TRACE=1 cargo test -p ramvault-harness --test schedules -- NAME --nocapture   # one, printing every step
+cargo test -p ramvault-simulator --test schedules                                # all, in a few seconds
+RAMVAULT_TRACE=1 cargo test -p ramvault-simulator --test schedules -- NAME --nocapture   # one, printing every step
 ```
 
-The tests are in [`crates/ramvault-harness/tests/schedules`](../crates/ramvault-harness/tests/schedules).
+The tests are in [`crates/ramvault-simulator/tests/schedules`](../crates/ramvault-simulator/tests/schedules).
 
 | file | origin | test |
 |---|---|---|

@@ -1,4 +1,4 @@
-//! Untrusted tools that test and measure ramvault.
+//! Untrusted tools that test and measure real processes.
 
 pub mod chaos;
 pub mod fleet;
@@ -7,4 +7,3 @@ pub mod load;
 pub mod memory;
 pub mod operations;
 pub mod proxy;
-pub mod simulator;

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, bail};
 use clap::ValueEnum;
-use ramvault_harness::simulator::{
+use ramvault_simulator::{
     FaultLimit, Level, RunOptions, SweepOptions, SweepReport, run_host_seed, run_seed, run_sweep_with,
 };
 

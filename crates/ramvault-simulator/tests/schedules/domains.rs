@@ -1,0 +1,271 @@
+//! No new member gives a failure domain more slots than the array can lose.
+//!
+//! Domains 0 to 3 have three consecutive slots each, and domain 4 has slot 12.
+
+use std::time::Duration;
+
+use ramvault_protocol::{PrefillKind, PrefillStage, RecordFormat, Release, Role, Slot, SlotSet};
+use ramvault_simulator::ReadValue::Written;
+use ramvault_simulator::{Corruption, FIRST_RELEASE, MessageKind, NodeId};
+
+use crate::script::*;
+
+fn start_script() -> Script {
+    let mut script = Script::start_with(|config| config.has_domains = true);
+    script.wait_until("the record has every domain", |cluster| cluster.has_all_domains(0));
+    script.run_for(SETTLING_TIME);
+    script
+}
+
+fn start_enclave(script: &mut Script, slot: usize, domain_index: usize, kind: Option<PrefillKind>) -> NodeId {
+    let node = match kind {
+        Some(kind) => script.start_candidate(0, slot, FIRST_RELEASE, kind),
+        None => script.start_clone(0, slot, FIRST_RELEASE),
+    };
+    script.set_domain(node, domain_index);
+    node
+}
+
+fn replace_member(
+    script: &mut Script,
+    slot: usize,
+    domain_index: usize,
+    kind: Option<PrefillKind>,
+) -> NodeId {
+    let member = script.get_members(0)[slot];
+    script.kill(member);
+    let node = start_enclave(script, slot, domain_index, kind);
+    script.set_route(0, slot, node);
+    node
+}
+
+fn count_voters<const N: usize>(script: &Script, nodes: [NodeId; N]) -> usize {
+    nodes.iter().filter(|&&node| script.get_status(node).role == Role::Voter).count()
+}
+
+/// Also asserts that the refusal costs no seal, and ends `node`.
+#[track_caller]
+fn assert_refusal(script: &mut Script, node: NodeId) {
+    let segment = script.get_record(0).segment;
+    script.run_for(SETTLING_TIME);
+    assert!(script.get_status(node).is_domain_full, "{:?}", script.get_status(node));
+    assert_eq!(script.get_record(0).segment, segment);
+    script.kill(node);
+}
+
+#[test]
+fn a_full_domain_gets_no_joiner_standby_or_successor() {
+    for kind in [None, Some(PrefillKind::Standby), Some(PrefillKind::Successor)] {
+        let mut script = start_script();
+        let node = replace_member(&mut script, 3, 0, kind);
+        assert_refusal(&mut script, node);
+        assert!(list_shards(&script, node).is_empty());
+        let node = replace_member(&mut script, 3, 4, kind);
+        script.wait_until_role(node, Role::Voter);
+        script.resume_service(Written(V1));
+    }
+}
+
+#[test]
+fn a_live_member_hands_over_to_a_full_domain_only_after_another_slot_has_left_that() {
+    let mut script = start_script();
+    let request_handover = |script: &mut Script, slot: usize| {
+        let member = script.initial_members[slot];
+        for _ in 0..8 {
+            script.request_handover(member, 0);
+            script.run_for(SETTLING_TIME / 8);
+        }
+    };
+    let successor = start_enclave(&mut script, 3, 0, Some(PrefillKind::Successor));
+    request_handover(&mut script, 3);
+    assert!(script.get_status(successor).is_domain_full);
+    start_enclave(&mut script, 0, 4, Some(PrefillKind::Successor));
+    request_handover(&mut script, 0);
+    request_handover(&mut script, 3);
+    assert_eq!(script.get_status(successor).role, Role::Voter);
+}
+
+#[test]
+fn enclaves_that_arrive_together_share_the_capacity_of_their_domain() {
+    for kind in [None, Some(PrefillKind::Standby)] {
+        let mut script = start_script();
+        let rule = script.drop_messages(match_kind(MessageKind::Probe));
+        let nodes = [0, 3, 6].map(|slot| replace_member(&mut script, slot, 4, kind));
+        script.run_for(SETTLING_TIME);
+        let stages = nodes.map(|node| script.get_prefill_status(node).map(|status| status.stage));
+        assert_eq!(stages, [kind.map(|_| PrefillStage::Ready); 3]);
+        script.remove_rule(rule);
+        script.run_for(SETTLING_TIME);
+        assert_eq!(count_voters(&script, nodes), 2);
+        let segment = script.get_record(0).segment;
+        script.run_for(SETTLING_TIME);
+        assert_eq!(script.get_record(0).segment, segment, "the third enclave keeps causing seals");
+    }
+}
+
+#[test]
+fn a_vacant_slot_keeps_its_capacity_for_its_own_domain() {
+    let mut script = start_script();
+    let member = script.initial_members[0];
+    script.request_leave(member, 0, SlotSet::default());
+    script.wait_until("slot 0 is vacant", |cluster| cluster.get_record(0).slots[0].member.is_none());
+    let node = replace_member(&mut script, 3, 0, None);
+    assert_refusal(&mut script, node);
+    replace_member(&mut script, 0, 0, None);
+    replace_member(&mut script, 3, 1, None);
+    script.resume_service(Written(V1));
+}
+
+#[test]
+fn a_renamed_domain_keeps_its_members_and_its_limit() {
+    let mut script = start_script();
+    let slots = script.get_record(0).slots.clone();
+    script.initial_members.clone()[..3].iter().for_each(|&member| script.set_domain(member, 9));
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_record(0).slots, slots);
+    let node = replace_member(&mut script, 3, 9, None);
+    assert_refusal(&mut script, node);
+    replace_member(&mut script, 3, 0, None);
+    script.resume_service(Written(V1));
+}
+
+#[test]
+fn a_merged_domain_replaces_its_own_members_and_gains_none() {
+    let mut script = start_script();
+    script.initial_members.clone()[3..6].iter().for_each(|&member| script.set_domain(member, 0));
+    script.run_for(SETTLING_TIME);
+    let domains = &script.get_record(0).domains;
+    assert!((1..6).all(|slot| domains.get_domain(Slot(slot)) == domains.get_domain(Slot(0))));
+    for domain_index in [0, 4] {
+        let node = replace_member(&mut script, 3, domain_index, None);
+        script.wait_until_role(node, Role::Voter);
+    }
+    let node = replace_member(&mut script, 3, 0, None);
+    assert_refusal(&mut script, node);
+}
+
+#[test]
+fn filled_successors_share_the_capacity_of_their_domain() {
+    let mut script = start_script();
+    let slots = [0, 3, 6];
+    let nodes = slots.map(|slot| start_enclave(&mut script, slot, 4, Some(PrefillKind::Successor)));
+    script.run_for(SETTLING_TIME);
+    let members = slots.map(|slot| script.initial_members[slot]);
+    script.request_handover(members[0], 0);
+    script.wait_until("slot 0 is swapped", |cluster| cluster.get_record(0).swapped_slot.is_some());
+    let domains = &script.get_record(0).domains;
+    assert_eq!(domains.get_domain(Slot(0)), domains.get_domain(Slot(12)));
+    script.request_handover(members[1], 0);
+    script.wait_until_role(nodes[1], Role::Voter);
+    // The last incumbent still has its hold for the successor that it now refuses.
+    script.run_for(SETTLING_TIME / 8);
+    script.request_handover(members[2], 0);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(count_voters(&script, nodes), 2);
+}
+
+#[test]
+fn a_majority_seal_lists_only_the_joiners_that_their_domain_has_capacity_for() {
+    let mut script = start_script();
+    let slots = [0, 3, 6, 9];
+    let nodes = slots.map(|slot| replace_member(&mut script, slot, 4, None));
+    script.run_for(SETTLING_TIME);
+    let dead_members = slots.map(|slot| script.initial_members[slot]);
+    script.order_recovery(0, &dead_members);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(count_voters(&script, nodes), 2);
+}
+
+/// Starts an array whose `min_release` still admits `FIRST_RELEASE`.
+fn start_upgraded_array() -> Script {
+    let mut script = Script::start_with(|config| {
+        (config.has_domains, config.initial_release) = (true, FIRST_RELEASE + 1);
+    });
+    script.wait_until("the record has every domain", |cluster| cluster.has_all_domains(0));
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_record(0).format, RecordFormat::V5);
+    script
+}
+
+fn replace_member_by_release(
+    script: &mut Script,
+    slot: usize,
+    domain_index: usize,
+    release: Release,
+) -> NodeId {
+    let member = script.get_members(0)[slot];
+    script.kill(member);
+    let node = script.start_clone(0, slot, release);
+    script.set_domain(node, domain_index);
+    script.set_route(0, slot, node);
+    node
+}
+
+#[test]
+fn an_upgraded_array_lists_its_domains_while_it_has_no_member_of_the_old_release() {
+    let mut script = start_upgraded_array();
+    let node = replace_member_by_release(&mut script, 3, 1, FIRST_RELEASE);
+    script.wait_until_role(node, Role::Voter);
+    let segment = script.get_record(0).segment;
+    script.run_for(SETTLING_TIME);
+    assert_eq!((script.get_record(0).segment, &script.get_record(0).domains), (segment, &Default::default()));
+    replace_member_by_release(&mut script, 3, 1, FIRST_RELEASE + 1);
+    script.wait_until("the record has every domain", |cluster| cluster.has_all_domains(0));
+    script.resume_service(Written(V1));
+}
+
+#[test]
+fn an_upgraded_array_refuses_a_fourth_voter_before_it_refuses_the_old_release() {
+    let mut script = start_upgraded_array();
+    let node = replace_member_by_release(&mut script, 3, 0, FIRST_RELEASE + 1);
+    assert_refusal(&mut script, node);
+}
+
+/// A voter of protocol version 5 tells no domain, and proposes any joiner (journal/failure-domains.md).
+#[test]
+#[should_panic(expected = "domain limit")]
+fn an_array_with_a_voter_of_the_old_release_refuses_a_fourth_voter() {
+    let mut script = start_upgraded_array();
+    let node = replace_member_by_release(&mut script, 12, 4, FIRST_RELEASE);
+    script.wait_until_role(node, Role::Voter);
+    let node = replace_member_by_release(&mut script, 3, 0, FIRST_RELEASE + 1);
+    assert_refusal(&mut script, node);
+}
+
+/// Generation 2 moves slot 3 from domain 1 to 4, and slot 6 to domain 1, which is renamed to 9 in that generation.
+#[test]
+fn the_former_name_of_a_domain_takes_no_slot_with_an_outdated_layout() {
+    let mut script = start_script();
+    for (slot, domain_index) in [(3, 4), (6, 1)] {
+        let node = replace_member(&mut script, slot, domain_index, None);
+        script.set_layout_generation(node, 2);
+        script.wait_until_role(node, Role::Voter);
+    }
+    script.get_members(0)[4..7].iter().for_each(|&member| script.set_domain(member, 9));
+    script.run_for(SETTLING_TIME);
+    let node = replace_member(&mut script, 3, 1, None);
+    assert_refusal(&mut script, node);
+    // Neither its own slot nor a host that has caught up is refused.
+    let nodes = [replace_member(&mut script, 0, 0, None), replace_member(&mut script, 3, 1, None)];
+    script.set_layout_generation(nodes[1], 2);
+    nodes.into_iter().for_each(|node| script.wait_until_role(node, Role::Voter));
+}
+
+/// Only a record without the three dead members can be forced, and the domain has capacity for two of their joiners.
+#[test]
+fn a_joiner_without_capacity_does_not_block_a_forced_level() {
+    let mut script = start_script();
+    let (writer, initial_members) = (script.attach(0), script.initial_members.clone());
+    script.orphan_write(writer, V2, &initial_members[..12]);
+    script.declare_sector_lost(0, SECTOR);
+    initial_members[..12]
+        .iter()
+        .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipLogBit(SHARD_BIT)));
+    script.run_for(Duration::from_millis(1));
+    let joiners = [0, 3, 6].map(|slot| replace_member(&mut script, slot, 4, None));
+    let writer = script.attach(0);
+    assert_eq!(script.read(writer, 1), Written(V1));
+    script.run_for(SETTLING_TIME);
+    assert_eq!(count_voters(&script, joiners), 2);
+    assert!(script.get_status(joiners[2]).is_domain_full);
+}

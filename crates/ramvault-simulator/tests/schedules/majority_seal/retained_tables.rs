@@ -1,0 +1,207 @@
+//! A majority seal lists a dead member's candidate as a joiner, which keeps its table.
+
+use ramvault_protocol::{RefillMode, ShardLocation};
+use ramvault_simulator::Corruption;
+
+use super::*;
+
+/// Kills slot 0, whose `successor` takes its address, and restarts the slots from 1 to `loss_count - 1`.
+fn lose_members(script: &mut Script, successor: NodeId, loss_count: usize) {
+    let incumbent = script.initial_members[0];
+    script.kill(incumbent);
+    script.set_route(0, 0, successor);
+    restart_members(script, 1..loss_count);
+}
+
+fn recover_home(script: &mut Script) {
+    let dead_members = script.initial_members[..4].to_vec();
+    script.run_for(SETTLING_TIME);
+    script.order_recovery(0, &dead_members);
+    script.wait_until("the seal ends", has_majority_sealed);
+}
+
+/// Returns a successor of slot 0 that has `V1` of every sector, although `SECTOR` has `V2` on the members.
+fn start_lagging_successor(script: &mut Script) -> NodeId {
+    let successor = start_ready_successor(script, 0);
+    let (writer, incumbent) = (script.writer, script.initial_members[0]);
+    script.drop_messages(move |envelope| {
+        envelope.to == successor
+            && (envelope.from == incumbent || envelope.get_kind() == MessageKind::CatchUpReply)
+    });
+    script.write(writer, SECTOR, V2);
+    script.run_for(Duration::from_millis(50));
+    successor
+}
+
+/// The 9 voters and the successor have a read quorum of shards.
+#[test]
+fn a_recovery_keeps_the_table_of_a_ready_successor() {
+    let mut script = Script::start();
+    let successor = start_ready_successor(&mut script, 0);
+    lose_members(&mut script, successor, 4);
+    recover_home(&mut script);
+    check_recovery(script, Written(V1));
+}
+
+#[test]
+fn no_joiner_proves_a_loss_while_the_successor_refills() {
+    let mut script = Script::start();
+    let successor = start_ready_successor(&mut script, 0);
+    lose_members(&mut script, successor, 4);
+    script.drop_messages(move |envelope| {
+        envelope.to == successor && envelope.get_kind() == MessageKind::RefillReply
+    });
+    recover_home(&mut script);
+    script.wait_until("the other joiners vote", |cluster| count_voters(cluster) == 12);
+    let writer = script.attach(0);
+    assert_eq!(script.read(writer, SECTOR), Written(V1));
+    assert_eq!(script.sum_counter(|counters| counters.undecodable_writes), 0);
+}
+
+#[test]
+fn a_recovery_prefers_the_successor_to_a_blank_enclave() {
+    let mut script = Script::start();
+    let successor = start_ready_successor(&mut script, 0);
+    lose_members(&mut script, successor, 4);
+    let rival = script.start_clone(0, 0, FIRST_RELEASE);
+    recover_home(&mut script);
+    script.kill(rival);
+    check_recovery(script, Written(V1));
+}
+
+#[test]
+fn a_lagging_successor_waits_for_the_operator_and_brings_no_old_value_back() {
+    let mut script = Script::start();
+    let successor = start_lagging_successor(&mut script);
+    lose_members(&mut script, successor, 4);
+    script.run_for(Duration::from_secs(30));
+    recover_home(&mut script);
+    check_recovery(script, Written(V2));
+}
+
+#[test]
+fn a_retained_cell_of_an_unknown_version_is_erased() {
+    let mut script = Script::start();
+    let successor = start_lagging_successor(&mut script);
+    lose_members(&mut script, successor, 4);
+    script.declare_sector_lost(0, SECTOR);
+    let refills = script.hold_messages(match_kind(MessageKind::Refill));
+    recover_home(&mut script);
+    for member in script.initial_members.clone()[4..9].iter() {
+        script.corrupt(*member, SECTOR, Corruption::FlipBit(SHARD_BIT));
+    }
+    script.release(refills);
+    check_recovery(script, Corrupt);
+}
+
+#[test]
+fn erasure_waits_for_the_refill_of_a_retained_table() {
+    let mut script = start_cache_array();
+    let successor = start_lagging_successor(&mut script);
+    let version = script.get_commit(0);
+    script.drop_messages(move |envelope| {
+        envelope.to == successor && envelope.get_kind() == MessageKind::RefillReply
+    });
+    lose_members(&mut script, successor, 4);
+    recover_home(&mut script);
+    script.wait_until("the other joiners vote", |cluster| count_voters(cluster) == 12);
+    script.run_for(SETTLING_TIME);
+    assert!(script.get_status(script.initial_members[12]).stable < version);
+    check_recovery(script, Written(V2));
+}
+
+/// The schedule of seeds 70072630 and 70113841 on 78f17b12. A joiner has no version of its own to compare with.
+#[test]
+fn a_gather_buffers_no_stale_retained_shard() {
+    let mut script = Script::start_with(|config| config.member.refill_mode = RefillMode::Joiner);
+    let successor = start_lagging_successor(&mut script);
+    let version = script.get_commit(0);
+    lose_members(&mut script, successor, 4);
+    script.hold_messages(match_kind(MessageKind::FetchReply));
+    recover_home(&mut script);
+    let joiner = script.get_members(0)[1];
+    let list_buffered_versions = |cluster: &Cluster| -> Vec<_> {
+        let shards = list_shards(cluster, joiner).into_iter();
+        let buffered =
+            shards.filter(|held| held.location == ShardLocation::Buffer && held.sector.0 == SECTOR);
+        buffered.map(|held| held.version).collect()
+    };
+    script.run_for(Duration::from_millis(200));
+    assert_eq!(list_buffered_versions(&script), []);
+
+    // One voter's answer stays held, so the gather stays open.
+    let slow_voter = script.initial_members[12];
+    script.deliver_held(|envelope| envelope.to == joiner && envelope.from != slow_voter);
+    script.run_for(Duration::from_millis(5));
+    let versions = list_buffered_versions(&script);
+    assert!(!versions.is_empty() && versions.iter().all(|&held| held == version), "{versions:?}");
+    check_recovery(script, Written(V2));
+}
+
+/// The successor ran on another host, so the host of slot 0 can name only the incumbent's exit.
+#[test]
+fn a_dead_successor_does_not_stall_the_cache_array() {
+    let mut script = start_cache_array();
+    let successor = start_ready_successor(&mut script, 0);
+    let dead_members = script.initial_members[..4].to_vec();
+    dead_members.iter().for_each(|&node| script.kill(node));
+    script.run_for(SETTLING_TIME);
+    script.kill(successor);
+    claim_exits(&mut script, &dead_members);
+    check_recovery(script, Written(V1));
+}
+
+/// The first seal cannot tell that the successor is dead, and omitting a live one would lose the home.
+#[test]
+fn a_second_order_recovers_a_home_whose_successor_has_just_died() {
+    let mut script = Script::start();
+    let successor = start_ready_successor(&mut script, 0);
+    let dead_members = script.initial_members[..4].to_vec();
+    lose_members(&mut script, successor, 4);
+    script.run_for(SETTLING_TIME);
+    script.restart_member(0, 0);
+    script.order_recovery(0, &dead_members);
+    script.wait_until("the seal ends", has_majority_sealed);
+    assert!(script.get_record(0).find_slot(successor.get_key()).is_some());
+    script.run_for(SETTLING_TIME);
+    script.order_recovery(0, &[successor]);
+    check_recovery_with(script, |_| Corrupt);
+}
+
+#[test]
+fn two_retained_tables_complete_eight_voters_across_a_second_seal() {
+    let mut script = Script::start();
+    let successors = [0, 1].map(|slot| start_ready_successor(&mut script, slot));
+    let dead_members = script.initial_members[..5].to_vec();
+    for (slot, successor) in successors.into_iter().enumerate() {
+        script.kill(dead_members[slot]);
+        script.set_route(0, slot, successor);
+    }
+    let joiners = restart_members(&mut script, 2..5);
+    script.drop_messages(match_kind(MessageKind::RefillReply));
+    script.run_for(SETTLING_TIME);
+    script.order_recovery(0, &dead_members);
+    script.wait_until("the seal ends", has_majority_sealed);
+    let segment = script.get_record(0).segment;
+    script.restart_member(0, 2);
+    script.run_for(SETTLING_TIME);
+    script.order_recovery(0, &joiners[..1]);
+    script.wait_until("the second seal ends", |cluster| cluster.get_record(0).majority_segment > segment);
+    check_recovery(script, Written(V1));
+}
+
+/// The voters have dropped the successor's hold, so `stable` has passed a write that it lacks.
+#[test]
+fn a_successor_that_missed_a_stable_write_is_not_listed_with_its_old_shard() {
+    let mut script = Script::start();
+    let successor = start_ready_successor(&mut script, 0);
+    let writer = script.writer;
+    script.drop_messages(move |envelope| envelope.to == successor || envelope.from == successor);
+    script.write(writer, SECTOR, V2);
+    script.wait_until_stable(writer);
+    lose_members(&mut script, successor, 4);
+    script.heal();
+    script.drop_messages(move |envelope| envelope.to == successor);
+    recover_home(&mut script);
+    assert_eq!(script.get_record(0).find_slot(successor.get_key()), None);
+}

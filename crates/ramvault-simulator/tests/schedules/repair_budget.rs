@@ -1,0 +1,78 @@
+//! A joiner's side of its host's repair budget.
+
+use std::time::Duration;
+
+use ramvault_protocol::Role;
+use ramvault_simulator::{MessageKind, NodeId, ReadValue};
+
+use crate::script::{SECTOR_COUNT, Script, V1, match_kind};
+
+/// Below the timeout after which a joiner requests a range again.
+const SHORT_TIME: Duration = Duration::from_millis(200);
+
+fn start_waiting_joiner(script: &mut Script, slot: usize) -> NodeId {
+    let joiner = script.restart_member(0, slot);
+    script.limit_refill(joiner, 0);
+    joiner
+}
+
+#[test]
+fn a_joiner_keeps_to_its_limit_and_refills_once_its_host_is_silent() {
+    let mut script = Script::start();
+    let requests = script.hold_messages(match_kind(MessageKind::Refill));
+    let joiner = start_waiting_joiner(&mut script, 0);
+    script.run_for(Duration::from_secs(2));
+    assert_eq!((script.get_status(joiner).role, script.iter_held().count()), (Role::Refilling, 0));
+    script.limit_refill(joiner, 1);
+    script.run_for(Duration::from_millis(50));
+    assert_eq!(script.iter_held().count(), 1);
+
+    script.limit_refill(joiner, 0);
+    script.release(requests);
+    script.run_for(Duration::from_millis(2900));
+    assert_eq!(script.get_status(joiner).refilled_range_count, 1);
+    script.run_for(SHORT_TIME);
+    assert_eq!(script.get_status(joiner).role, Role::Voter);
+    script.resume_service(ReadValue::Written(V1));
+}
+
+#[test]
+fn waiting_joiners_are_filled_by_the_requests_of_another() {
+    let mut script = Script::start();
+    let joiners = [0, 5, 12].map(|slot| start_waiting_joiner(&mut script, slot));
+    script.run_for(SHORT_TIME);
+    script.limit_refill(joiners[1], 4);
+    script.run_for(SHORT_TIME);
+    assert_eq!(joiners.map(|joiner| script.get_status(joiner).role), [Role::Voter; 3]);
+    assert_eq!(script.sum_counter(|counters| counters.shared_refill_ranges), u64::from(SECTOR_COUNT));
+    script.resume_service(ReadValue::Written(V1));
+}
+
+#[test]
+fn a_request_that_crosses_its_reply_is_not_decoded_again() {
+    let mut script = Script::start();
+    let joiners = [0, 5].map(|slot| start_waiting_joiner(&mut script, slot));
+    script.run_for(SHORT_TIME);
+    let replies = script.hold_messages(match_kind(MessageKind::RefillReply));
+    for joiner in joiners {
+        script.limit_refill(joiner, 1);
+        script.run_for(Duration::from_millis(5));
+    }
+    assert_eq!(script.iter_held().count(), joiners.len());
+    script.release(replies);
+    script.resume_service(ReadValue::Written(V1));
+}
+
+#[test]
+fn a_later_joiner_does_not_wait_for_an_earlier_one_to_decode() {
+    let mut script = Script::start();
+    let (earlier, _) = script.pause_refill(1, 0);
+    let later = start_waiting_joiner(&mut script, 0);
+    script.wait_until_role(later, Role::Refilling);
+    script.limit_refill(later, 4);
+    script.run_for(Duration::from_millis(10));
+    let status = script.get_status(later);
+    assert_eq!((status.role, status.likely_voters.len()), (Role::Voter, 11));
+    assert_eq!(script.get_status(earlier).role, Role::Refilling);
+    script.resume_service(ReadValue::Written(V1));
+}
