@@ -49,3 +49,89 @@ A restore that takes a lost home's sectors in a migration waits 30 s for that ho
 - That the credential outlives the volume. The runbook for a power cut starts with `down --force`, which deletes it, and with it the only key that verifies the backups. `down` now leaves the public half, which also lets an auditor work without the power to fence.
 - That restoring every lost sector heals the array. The first chaos run with backups timed out with one damaged cell on each refilled member. The sector had a line, so the offer found it intact, but its home's older copy had no body, and a hot line is never evicted. A live signer scans the home at the majority seal. One that attaches later did not, and now does at its first offer.
 - That backups should run at a lower priority. On a saturated machine, a debug build then needed 9.5 s for 400 MB. On an idle one, the run with niceness 10 was slower and had the higher p99. No priority is changed now.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Back up a running signer
+
+The example signer and `ramvault serve` take these options. The first turns backups on, from the attach on.
+
+| option | default | meaning |
+|---|---|---|
+| `--backup-recipient KEY` | none | a recipient, or a file of them |
+| `--backup-dir DIR` | `ramvault-backup` | gets a subdirectory for each volume |
+| `--backup-seconds N` | 5 | time between increments |
+| `--backup-full-seconds N` | 3600 | longest time between full backups. One is also due once the increments are as large as the last one, and at least 256 MiB |
+| `--backup-keep N` | 2 | full backups to keep, with every increment since the oldest |
+
+Another Rust signer uses the crate `ramvault-backup`. Its `BackupArguments` adds the same options to a `clap` parser.
+
+```rust
+let options = BackupOptions::new("/var/backups/wallets", Recipients::load(&[RECIPIENT])?);
+let backups = BackupLoop::start(&volume, options)?;
+let metrics = volume.encode_metrics() + &backups.encode_metrics();
+backups.stop()?; // writes a last increment
+```
+
+- Each backup is a snapshot: it has every write below one version and none above, so it splits no batch.
+- Increments continue while a full backup is written, and are written also when nothing has changed.
+- A restarted signer, a standby and `export` continue the chain that they find in the directory. Of two that try at once, one fails, so the chain does not fork. The directory needs an atomic `rename` and `fsync`.
+- A damaged chain, or a change of the recipients, starts a new chain. After a migration or a restore, the new volume starts its own. Nothing deletes another volume's backups.
+- Retention runs after a full backup, and deletes nothing unless the newest chain is intact. While a sector is lost, it also keeps the backups that may have its body.
+- No call waits for the disk. A slow disk makes the backup older, and a failed backup is removed and tried again.
+
+Plan disk space for `2 × (keep + 1)` times the written sectors: 72 GB for 3 million. Keep the directory where the volume's power cut does not destroy it. To copy it elsewhere, skip the names that start with `.partial-`; the others never change.
+
+`ramvault export` writes one backup while the signer is stopped: an increment if the directory has a chain, unless `--full` is given. It deletes no backup.
+
+### Monitor and test
+
+| metric | meaning |
+|---|---|
+| `ramvault_backup_age_seconds` | time since the snapshot of the newest durable backup: what a total loss would cost now |
+| `ramvault_backup_full_age_seconds` | the same for full backups |
+| `ramvault_backup_restorable` | 1 if the directory has a chain with valid manifests and file sizes |
+| `ramvault_backup_failures_total`, `ramvault_backup_written_bytes_total` | counters. The signer logs each failure |
+
+| alert | fires when | do |
+|---|---|---|
+| `RamvaultBackupStale` | the age is above 60 s, or no chain is restorable, for 2 min | Check the disk's space and speed, and `status`. Raise the threshold with `--backup-seconds` |
+| `RamvaultBackupFailing` | a backup or a deletion has failed in the last 10 min | Read the signer's log |
+| `RamvaultFullBackupStale` | the newest full backup is 3 hours old, so retention frees nothing | Make room for one more full backup |
+
+The host can lie to the signer about the disk. So test a copy regularly, on a machine that may have the identity:
+
+```sh
+ramvault restore backups --identity identity --volume-key volume.pub --dry-run --max-age-seconds 600 --json
+```
+
+That verifies and decrypts the whole chain, and contacts no host and no enclave. It fails with one of these causes, as a real restore does before it changes anything:
+
+| cause | meaning |
+|---|---|
+| `truncated`, `altered` | a file's size, hash or signature is wrong |
+| `missing` | a file, or an increment before the newest, is gone |
+| `reordered` | a backup is under another's name |
+| `forked` | a backup does not continue the one before it, as when two copies of the directory were mixed |
+| `foreign` | the backups are of another volume |
+
+A restore never settles for an older state by itself. `--until N` ignores the backups after number `N`. If a full backup is damaged, move it away: the one before it and the increments give the same state. That excludes one that starts a chain, as after `export --full`, and `--backup-keep 1`.
+
+**Nothing in the files shows that the newest backups are withheld.** In place that costs only lost sectors. After a total loss, compare the printed version and age with your monitoring.
+
+### Files
+
+```
+DIR/VOLUME_ID/0000000001-full/{manifest, part-000000.age, ...}
+              0000000002-incremental/...
+              .partial-EPOCH-*/             unfinished; the next signer deletes it
+```
+
+| file | content |
+|---|---|
+| part | An age file of up to 16 MiB of records: sector, version, state, and the 4,096 bytes of a written sector. Parts are encrypted and decrypted in parallel |
+| manifest | The volume, the range of versions, the parent's hash, the time, the recipients, counts, the indexes of lost, missing and erased sectors, and each part's size and SHA-256. It is signed, and not encrypted |
+
+The files are synced, and then their directory is renamed, so a crash leaves no backup that is incomplete. A restore uses no byte of a part before it has checked the hash, because anybody can encrypt to a recipient.

@@ -60,3 +60,55 @@ Under a key of 0.1.0, layouts are not verified: old hosts drop the signature, an
 
 All hosts share the platform key, so one of them that also controls the network can answer in another's name. It can lie in `status` or to `down`, but cannot sign a request.
 A key per host would close that, at the cost of a different file for each machine.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Control requests
+
+Each connection to a host runs a Noise `NN` handshake, then carries one encrypted request, or a host's session with a controller. The host signs the handshake's hash with the platform key and its own. The caller signs it with the request,
+so a signature is valid on no other connection. A change needs the control key. The status key and other hosts can only read.
+The host logs each change as `control request`, with the key's first 16 hex digits, the peer's address and the `USER@HOSTNAME` that the caller states.
+Layouts carry the operator's signature too, which hosts and commands check whenever they take one from a host.
+
+A host also refuses a request that names another host or another deployment. Beside up to 2,048 sessions, it serves 64 connections at a time, and closes one that has not authenticated within 5 s and 256 KiB, or earlier if a new connection needs the room. An operator's request then has 120 s to arrive.
+
+A caller whose connection is closed before the host has read the request tries again with a **ticket** as its first bytes: the time and the host's name, signed with its key. The host keeps the connections with the 32 newest tickets,
+so a flood cannot lock a key's holder out, even from the same address, unless it saturates the link or the daemon's accept loop. A ticket grants no access, and no clock has to match the host's. Both sides need control protocol 3.
+
+The metrics endpoint has no authentication. Bind it to a private address.
+
+### Rotate the control or status key
+
+```sh
+ramvault rotate-key --dir cluster                  # the control key
+ramvault rotate-key --dir cluster status           # the status key
+ramvault rotate-key --dir cluster control status   # both
+```
+
+The command rewrites the key files and `control.pub`, and every host that it does not name in a warning stops accepting the old key at once. Nothing restarts, and the volume keeps serving.
+Then copy the new `control.key` to the other operators, or the new `status.key` to the monitors. A cluster without a status key gets one.
+
+| event | result |
+|---|---|
+| A host is down | If its machine is silent, the command takes about 10 s, and the old key stays valid for 5 s. The rotation needs a majority of `hosts.toml` and of array 0's slots, and names the hosts that it missed, that cannot save the keys, or that `hosts.toml` lacks. Such a host accepts the old key until another host or a command reaches it, and that key can meanwhile rotate it to another. If the old key has leaked, copy the new `control.pub` to the host before its daemon starts. |
+| The command is interrupted | The new keys are in `keys/rotation.json`, and every command works from that directory. Run it again: it finishes that rotation, and replaces its keys once more, because a copy of the directory may hold them. |
+| Two directories rotate at once | At most one succeeds, and the other is told who has the new key. If neither does, the old key stays valid, and the next attempt needs every host of `hosts.toml` and of the layout. |
+| The hosts have no volume | The rotation needs a majority of your `hosts.toml`, and of that of each host that answers. |
+| A host is reinstalled | Give it the current `control.pub`. With an older one it catches up from the other hosts, by at most 255 rotations, and accepts the retired key until then. |
+
+A host stores the rotations in `hosts/NAME/keys.json`. Each is signed by the key that it replaces, and only the current key can sign the next.
+So whoever has a leaked control key can rotate first. Recover from that as from a lost key.
+
+### A lost control key
+
+1. Delete `control.key`, `control.pub`, `status.key` and any `rotation.json` from `cluster/keys`, and run `ramvault keygen --dir cluster control`.
+   The directory needs `keys/platform.pub`. If it has none, run `ramvault keygen platform` in a host's directory, which derives that file from `platform.key`, and copy it.
+2. Copy the new `control.pub` to each host, and restart its `ramvault host`. Its enclaves keep running.
+3. Run `ramvault rotate-key --dir cluster`. That makes the layout that a majority of `hosts.toml` report, which the lost key signed, valid under the new key. If they differ, it takes the directory's `layout.json`, and a newer layout that more than one failure domain reports.
+
+### A control key on a host
+
+A host without `control.pub` takes the public half from `keys/control.key`.
+Whoever reads that host's disk can erase the volume. Run `rotate-key`, and replace the hosts' `control.key` with the new `control.pub`.

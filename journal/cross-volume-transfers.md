@@ -77,5 +77,43 @@ The last is equivalent here: a reflected message names the receiver as its sourc
 
 ## Speed
 
-[The manual](../docs/example-signer.md#speed) has the table, from a loaded machine. With one caller, a transfer between volumes took 2.46, 2.07 and 2.03 ms at the median, and one within a volume 0.63, 0.46 and 0.46 ms.
+The [last section](#speed) has the table, from a loaded machine. With one caller, a transfer between volumes took 2.46, 2.07 and 2.03 ms at the median, and one within a volume 0.63, 0.46 and 0.46 ms.
 That ratio of about four is the ratio of round trips. Eight callers got 1,044, 1,141 and 842 transfers/s against 3,710, 3,844 and 3,000, because each signer serves one request at a time.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Speed
+
+```sh
+cargo test --workspace --test cli example_signer -- --ignored --nocapture
+```
+
+Two signers each have a home array and a cache array. Each caller waits for its signature before it pays again. These are the ranges of three runs of the optimized development build,
+on 16 of 32 AMD EPYC vCPUs, while other work kept the machine's load average between 31 and 51.
+
+| transfer | callers | per second | p50, ms | p99, ms |
+|---|---|---|---|---|
+| within a volume | 1 | 1,700 to 2,130 | 0.46 to 0.63 | 0.69 to 0.90 |
+| between volumes | 1 | 410 to 480 | 2.0 to 2.5 | 3.1 to 3.4 |
+| within a volume | 8 | 3,000 to 3,840 | 2.0 to 2.7 | 7.1 to 7.9 |
+| between volumes | 8 | 840 to 1,140 | 6.6 to 9.1 | 14 to 20 |
+
+A transfer between volumes takes four round trips: three steps and the repeated `pay`. The table leaves out the fifth, `acknowledge`. The example's one request at a time sets the rate.
+
+### Tests
+
+```sh
+scripts/test -E 'test(example_signer) or binary(example_transfers)'
+```
+
+On a cluster whose links drop, delay, replay, reorder and tamper with frames, the test kills the signer during payments, runs
+two at once, resumes a paused one after its successor has paid, and kills enclaves. It verifies every signature that any
+instance released, and requires one message per counter, one counter per payment, no skipped counter, and exact balances.
+
+With two such clusters, it also drops, replays, reorders, alters and misroutes the messages between signers, and requires the exact balance of every wallet.
+`-- --ignored three_signers` runs a longer version on three.
+
+`example_transfers` compiles the example's source files against a model of the volume. In seeded schedules of three signers, any step fails before its commit, after it, or in a fenced copy,
+and every balance is checked after each step. `RAMVAULT_TRANSFER_SEEDS` sets the number of seeds, 40 by default.

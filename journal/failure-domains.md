@@ -74,3 +74,18 @@ It misses a shared hypervisor, a runtime that replaces the file, and a host that
 
 A deployment on one machine is a test, whose drains skip the check for other occupants. That once required only that most hosts answer with one `boot_id`, which five hosts of one domain did while the other daemons were down.
 It now takes two domains on the machine, and no live member on a silent host, unless that has a loopback address. Requiring every host's answer would refuse `move --dead` in each test on containers.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Failure domains
+
+The arrays enforce the limit of 3 slots per domain themselves, so a host with an outdated layout cannot exceed it. `status` names the hosts whose enclaves they refuse.
+A slot counts in its old domain until its member is replaced. So two slots that are down cannot trade two full domains: `move` one to a third domain first.
+
+Each daemon takes its domain from its own `hosts.toml`, and `status` warns if yours differs. To rename or merge domains, edit the file on every host, and run `restart-host` for each whose domain has changed. No member moves.
+A retired host that keeps the old name has an outdated layout, so it gets no slot once another has changed its domain.
+
+Hosts with one kernel, such as containers, need the same domain. Otherwise `create`, `move` and `assign-standbys` place nothing, and `status` fails. If all hosts and live members share one, the deployment is a test, and gets a warning.
+The check compares `/proc/sys/kernel/random/boot_id` among the hosts that answer. It cannot see a shared hypervisor, or a container that has its own copy of that file.

@@ -62,3 +62,30 @@ The writer also counted blank enclaves by key, so one slot that restarted four t
 
 Hosts answer at different times, so `status` confirms a loss by a second round after 300 ms, in which the same joiners must have made no progress.
 A joiner whose ranges are only delayed looks stalled, so it must [prove](bugs/shared-refill-replies-reported-as-lost.md) that none is on its way. The state is never latched.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Status
+
+`CAN LOSE` is the number of further members that the array can lose and still serve. The cache array matters most: without it, the whole volume is unavailable.
+`GENERATION` is that of the host's layout. `status` also names a host that holds slots but is missing from `hosts.toml`.
+In a deployment it counts the free standbys, names the hosts whose slots occupy some, and warns of slots that have none.
+It fails if a failure domain has more members of an array than the array can lose. It also fails if standbys exceed that limit or have a host that `hosts.toml` omits, or if a host that runs slots has no layout. A standby on whose port another process listens is not free. `assign-standbys` repairs all but the first.
+
+Health is what the members see of each other. `status`, `check-restart`, the metrics and the alerts use the same rules:
+
+| member | counts |
+|---|---|
+| is silent for 1 s | as down |
+| has no session with another voter, or one of their hosts cannot open a connection to the other's port | as down, unless it is in the largest set of voters that all reach each other |
+| cannot listen on its slot's port, which its predecessor or another process keeps | as down, although it still votes |
+| has damaged sectors | as down, although it still votes |
+| has a host that does not answer | as a voter only if it answers a peer during the command. `status` shows the host's error and fails, because nothing would restart the member. |
+
+A firewall between hosts shows within 2 s, also if it blocks one direction or only new connections, and in the metrics within 6 s. A moved slot's previous member is probed only by those hosts of its array whose `hosts.toml` lists its host. A session that breaks in another way shows within 27 s on an idle array.
+
+`status` never attaches, and answers within 2 s; it asks a second time before it reports `recoverable` or `lost`. `--watch` refreshes every second.
+A host answers at a nice value 15 below that of its enclaves, which needs root, `CAP_SYS_NICE` or the unit's `LimitNICE`. Without that, or if other work takes its CPUs,
+a host can be silent for a few seconds while hundreds of its enclaves restart. Repeat the command before you act on it.

@@ -24,3 +24,21 @@ An [earlier entry](bugs/open-limits-of-host-authentication.md) rejected pinning 
 - A program of 0.3.0 drops the field, which voids its copy's signature. Listing the keys only once every daemon was new did not suffice: the upgrade check's old `bench` rewrote `layout.json`, and the new commands refused it. Decoding now restores the later fields from the signed copy.
 - One more signature and verification per control connection.
 - Each holder of the simulated platform key can still pass for any enclave.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Host keys
+
+A daemon generates its own key at its first start, and logs the first 16 hex digits as `host_key`. `create` lists every host's key in the signed layout, and each later change adds those of new hosts.
+An upgraded host gets its key listed by the first change after its daemon has been restarted. That first contact trusts the network, so compare `host_keys` in `layout.json` with the hosts' logs if you cannot.
+
+A host that answers with another key counts as silent for commands, controllers and other hosts, and `status` names it. It still takes the layout and runs its own slots, but those on standbys do not return.
+After a reinstallation, restore the key file before the daemon starts, or accept the new key:
+
+```sh
+ramvault trust-host --dir cluster a1
+```
+
+If the volume is erased or lost, no layout can change. Delete `layout.json` instead.

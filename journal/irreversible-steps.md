@@ -41,3 +41,12 @@ An earlier wrong turn: a joiner declined with an empty `FetchReply`, to avoid a 
 
 Silence is the only sign of a dead member, so it still selects whom a `Join` replaces. Refusing while another member is damaged was considered:
 it saves one sector if the silent member is slow, and leaves the array without redundancy for good if it is dead.
+
+## Details from the manual
+
+The checks of `up` and `down`, as of `8f5e774b`.
+
+| command | behavior |
+|---|---|
+| `up [--hostile RATES]` | Starts a host on loopback in the background, creates a volume, and returns when it is healthy. If enclaves of a dead host still run, it restarts the host and keeps their volume. It renames the credential of a dead volume to `credential.old.N`. `RATES` is `drop=P,delay=P,replay=P,reorder=P,tamper=P`; see chaos.md. |
+| `down [--yes] [--force] [--volume NAME] [--all]` | Erases the volume, and with the last of several stops every enclave. It deletes the credential only once every host of the layout and of `hosts.toml` has confirmed that, and no enclave of the volume answers. It asks on a terminal. Without one, a deployment needs `--yes`. It erases only the volume that the directory's layout and credential name. Without `--force`, it erases nothing while a migration may be unfinished, or until 7 members of the cache array have heard the last signer `close`. After a signer has ended otherwise, one `read --force` provides that. If a member's address is silent, the credential is kept as `credential.old.N`. Each host repeats the check for a signer as it erases. No command brings the volume back to an erased host; if the other hosts still serve it, restart that host's daemon. |

@@ -147,7 +147,7 @@ These are the ranges of three runs in which the hypervisor withheld 0.4 to 1.6 c
 
 ## Third round: shared enclaves and the new commit path
 
-One idle 32-vCPU AMD EPYC VM, 48 arrays, 1,050,000 sectors, one fio run of 1 s per figure. The new figures are in [the manual](../docs/nbd.md#performance). Release 0.3.0 on the same VM, in that table's order:
+One idle 32-vCPU AMD EPYC VM, 48 arrays, 1,050,000 sectors, one fio run of 1 s per figure. The new figures are [below](#performance). Release 0.3.0 on the same VM, in that table's order:
 568, 677, 530 and 213 MB/s written; 1,339 and 986 MB/s read; 106,000, 22,000 and 1,800 writes/s; 96,000 and 2,100 reads/s; 48,000 short writes/s; 790 MB/s trimmed. `nbdcopy` took 3.5 and 1.3 s, and `qemu-img` 4.0 s.
 So reads have gained, and deep writes hardly.
 
@@ -167,3 +167,65 @@ The two special options gain nothing, and are deleted. Their effect with slow me
 
 **The bottleneck of sequential writes is the routing.** A write goes to its home only while 2,048 sectors are open and its sector has no line. The others are encoded and stored twice.
 Direct writes gain 60 to 70% and meet the 1 GB/s target, but halve the rate of a shallow queue, so they cannot be the server's option. The next step is a routing hint per call, which the server sets for long requests. It is not built.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Outages
+
+NBD clients treat `EIO` as final, and ext4 then becomes read-only. So while an array is unreachable, the server holds each request and retries it for `--timeout-seconds` (default 300).
+An attempt takes up to 5 s, so the error can come that much later.
+
+A permanent error of one sector ends the retries of its whole request. A read is answered at once. A write or trim first waits for its open attempts, so that a later read settles it.
+A request has at most 8 MiB open at a time, so one with that much held has not tried its remaining sectors.
+
+A later write that overlaps a held one waits for all of it. Give the client a longer timeout than the server's, for example with `nbd-client -timeout`.
+
+### Disconnects
+
+Every request of a closed connection, even an unread one, is ordered before any write that is sent after the close and acknowledged. So it cannot overwrite what the client writes after it reconnects.
+A stalled server cannot tell which of two connections was closed first. If both still take replies, overlapping writes of the younger one get `EIO`. If neither does, the older one runs first.
+
+| the client | its unanswered requests |
+|---|---|
+| sends `NBD_CMD_DISC`, or shuts down only its sending side | finish, and are held during an outage |
+| closes the socket without `NBD_CMD_DISC` | stop. Any of their sectors may have changed |
+
+### Limits
+
+| limit | value | beyond it |
+|---|---|---|
+| connections | 32 | closed at once |
+| payload held per connection, at least 4 KiB a request; a trim counts its length, up to 8 MiB | 32 MiB | the server stops reading that connection, until the client closes it; then it takes what the socket's buffer holds, and runs those writes first, within another 32 MiB |
+| sector operations open on the volume, besides the last attempts of failed reads | 8,192 | they queue |
+| retries while the volume is unavailable | `--timeout-seconds` | `EIO` |
+| retries while the volume is overloaded | the same, and at least 30 s | `EIO` |
+
+### Performance
+
+The targets are 150,000 random 4 KiB writes/s and 1 GB/s sequential. **Both are missed for writes on the large volume.**
+
+Each figure is one fio run of 1 s, with fio and all enclaves on one idle 32-vCPU AMD EPYC VM; repeated runs differ by up to 25%. The large volume is `up --arrays 48 --sectors 1050000`, and the small one `up --arrays 3 --sectors 70000`.
+The server had 3 sender threads and always sent spares; its defaults measure the same. `scripts/benchmark-nbd` runs such workloads, and also verifies the data.
+
+| workload | connections x depth | large | its p99 | small |
+|---|---|--:|--:|--:|
+| sequential 1 MiB writes, first fill (a whole pass) | 4 x 8 | 852 MB/s | 175 ms | 605 MB/s |
+| sequential 1 MiB writes | 4 x 8 | 802 MB/s | 72 ms | 949 MB/s |
+| | 1 x 16 | 516 MB/s | 58 ms | 874 MB/s |
+| | 1 x 1 | 243 MB/s | 6.4 ms | 283 MB/s |
+| sequential 1 MiB reads | 4 x 8 | 1,801 MB/s | 34 ms | 2,275 MB/s |
+| | 1 x 16 | 1,436 MB/s | 22 ms | 1,813 MB/s |
+| random 4 KiB writes | 4 x 256 | 105,000/s | 17 ms | 160,000/s |
+| | 1 x 32 | 31,000/s | 2.1 ms | 33,000/s |
+| | 1 x 1 | 1,800/s | 1.0 ms | 2,200/s |
+| random 4 KiB reads | 4 x 256 | 224,000/s | 9.4 ms | 286,000/s |
+| | 1 x 1 | 2,300/s | 1.1 ms | 2,600/s |
+| random 512-byte writes | 4 x 256 | 90,000/s | 19 ms | 149,000/s |
+| 32 MiB trims | 1 x 2 | 882 MB/s | 97 ms | 752 MB/s |
+
+On the large volume, `nbdcopy` reads all 4.3 GB in 2.6 s and writes 1 GiB in 1.0 s. `qemu-img convert` writes 1 GiB in 3.4 s.
+
+A 1 MiB request waits for the slowest of all homes, so one connection is the most sensitive to a withheld CPU. After `up --cache-cpus`, the server uses the CPUs that are set aside for the signer.
+The journal has the profiles and the options that were tried.

@@ -67,7 +67,7 @@ Now the sectors are sorted by their home in the target, and then in the source. 
 | consecutive | 46 s for the copy | not finished when the whole benchmark was stopped after 330 s, at an average of 19 cores |
 | by home | 16 s | 27 s for the check and 121 s for the copy, at an average of 12 cores for the whole benchmark |
 
-Each figure is one run. The last one copied 3,197,883 sectors, and its cutover took 256 ms. [docs/migration.md](../docs/migration.md#measured) has its latencies.
+Each figure is one run. The last one copied 3,197,883 sectors, and its cutover took 256 ms. The [last section](#measured) has its latencies.
 The target was a p99 within twice the steady one. The typical second of the copy had 7.5 ms, against 4.2 ms before and 3.6 ms afterwards, so that is at the limit. The worst seconds miss it by far.
 
 The copy reached 26,000 sectors/s, a quarter of its limit, because a batch's steps do not overlap. A faster copy would shorten the disturbance and deepen it. That was not tried, and neither was warming the new read cache before the cutover.
@@ -82,3 +82,60 @@ The mutation that freezes with pending sectors survived at first, because every 
 
 Splitting a range of sectors off for a new signer. The source would have to keep serving the other sectors, and refuse that range to every later signer, one of release 0.1.0 included.
 A lifecycle covers a whole array, and the members know no volume sectors, so that needs a new record format. Tombstones in the range are no substitute: a signer can overwrite them.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Migrate under load
+
+1. Follow steps 1 and 2 above.
+2. Deliver the new credential and addresses to the signer and its standbys, beside the old ones.
+   A signer that starts tries both, in either order. At most one serves, and the other fails with `InactiveVolume`.
+3. Let the signer call `migrate_to`, on a thread of its own:
+
+   ```rust
+   let report = volume.migrate_to(&OnlineMigrationSpec::new(&new_credential, &new_addresses))?;
+   ```
+
+4. Once that has succeeded, run `ramvault migrate --dir old --to new`. It finds the migration complete, attaches nothing, and permits `ramvault down --dir old --yes`.
+
+`ramvault bench --dir old --migrate-to new --seconds 120 --verify` is such a signer, and checks every answer.
+
+| | during the migration | afterwards |
+|---|---|---|
+| calls | They are served, except in the cutover, where they wait in order. They still count toward `max_open_operations`, and their timeouts run. | Every handle uses the new volume, with the same `Options`. The read cache starts empty. |
+| `Version`s | | They stay valid for `write_if` and `wait_erased`. |
+| `wait_erased` | Once this or an earlier attempt has begun the copy, it also waits for the sector's members in the new volume. | It first waits until the signer has wiped its copy of the old volume. It covers only the new volume's members, so erase the old one soon. |
+| `capacity()`, `epoch()`, metrics | the old volume's | the new volume's. Counters restart at 0. |
+
+The copy takes batches of 1,024 sectors, at most `max_sectors_per_second` (100,000). If the signer's writes keep it from catching up, it exceeds that rate, with batches of up to 4,096. The sectors of `wait_erased` calls do not wait for it.
+It never takes more than a quarter of `max_open_operations`. It needs the memory of one batch, up to half a byte per sector, and the connections and threads of a second attachment.
+
+The cutover holds calls for at most 500 ms while it copies the last sectors, and then for the retirement and the activation. If the 500 ms do not suffice, the old volume serves again, and the cutover is repeated a second later.
+
+| `migrate_to` fails with | the signer | do |
+|---|---|---|
+| `WritesOutpaceCopy` | still serves | Call it again under less load. |
+| `CutoverTimeout`, after 10 attempts | still serves | End what keeps an operation open: a slow `update` function, or a `wait_erased` while a member is down. |
+| `UnreadableSectors` | still serves | It has read the whole volume, and lists them all. Bring their home back, or give them up. |
+| `LostArray` | still serves, unless the array is its own cache array or the retirement has begun | Do not repeat it. If it names the target, use another one. |
+| a refusal, or `Interrupted` before the retirement | still serves, unless it is fenced or closed | Remove the cause, and call it again. It writes only the sectors that differ. |
+| `Interrupted` in the retirement or the activation, which are repeated until the signer is fenced or closed or an array is lost, or a home of the new volume is recovered. The retirement waits while the new volume does not answer | fails every call with `UnfinishedCutover` or `Fenced` | Run `ramvault migrate`, as after a crash. |
+
+`close()` cancels a migration, and gives a cutover `operation_timeout` to finish first. When a migration is cancelled or fails, each open `wait_erased` fails as `Overloaded`, unless the new volume is known to have no copy. After a failure, `wait_erased` no longer covers the copy, so continue the migration or erase the new volume.
+
+### Measured
+
+One run of an earlier release, which also read the target for 27 s first, on a VM with 32 AMD EPYC vCPUs that held the signer and both volumes, from 3 to 6 million sectors on 64 arrays each, at 20,000 updates/s with 90% on 1% of the sectors:
+
+    ramvault bench --dir old --seconds 215 --migrate-to new --migrate-at 12 --verify
+
+The copy took 120 s, and **its cutover 256 ms**. No call failed, no answer was wrong, and the slowest took 312 ms. The whole run's p99 was 8.4 ms. It has not been measured across machines.
+
+| period | seconds | median of each second's p99 | worst second's p99 |
+|---|---|---|---|
+| before | 12 | 4.2 ms | 7.2 ms |
+| copying | 120 | 7.5 ms | 39 ms |
+| the cutover, and loading the hot sectors again | 9 | 8.3 ms | 277 ms |
+| afterwards | 47 | 3.6 ms | 9.7 ms |

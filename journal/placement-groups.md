@@ -81,3 +81,43 @@ The p99 misses the target of twice the steady one. It rises even for 15 MiB, so 
 ## Parity
 
 `10 + p` slots with at most `p` per domain need `p = 5` in three domains and `p = 4` in four. Three domains are then full, so their standbys [serve only their own domain](zones.md).
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Placement
+
+The arrays of a **placement group** share one enclave per slot, and their standbys. A host has at most 3 enclaves for members and standbys, and a **spare address** for a fourth during an upgrade.
+An enclave's crash costs each array of its group one member. A group's slot moves, heals and is upgraded as a unit.
+
+| hosts | groups |
+|---|---|
+| 5 to 12 | One, with the cache array |
+| 13 to 25, or a local cluster | One for the homes, and one for the cache array |
+| More | One home group per 13 hosts, on disjoint hosts, and the cache array beside the first. The remaining hosts get standbys |
+
+A volume gets more groups if an enclave would exceed 32 GiB, 256 members or a host's memory, and fewer if they would lack standbys. Hosts too few for one group, such as 3, get the least higher limit.
+`--members-per-enclave N` makes groups of at most `N` arrays, and lifts the limit per host. With 1, each member has its own enclave and port. `convert` groups such a volume later.
+
+An enclave goes to the host that has the fewest of its group, then to the domain that has the fewest, then to the host with the fewest in all. Further groups reuse those sets of hosts, so that few combinations of failures lose an array.
+Hosts in a full domain, at their limit, or without enough memory or ports are skipped. `move` uses the same rule, and skips drained hosts.
+
+Placement, margins, drains and `check-restart` count a slot on each host on which it votes or may vote:
+
+| host | until |
+|---|---|
+| The layout's, also while the slot runs on a standby | a `move` gives the slot to another |
+| One that runs an enclave of the slot, such as a standby or the source of a `move` | that enclave is replaced, or exits |
+| A silent one that has a standby of the array, or any silent one while the slot's successor waits or if its member is not the slot's first | a host reports the slot's member |
+
+While an array lacks a member's answer, its standbys on silent hosts count as occupied.
+
+A host's capacity is the least of its machine's available memory and the unused limit of each cgroup that contains it, such as the unit's `MemoryMax`, plus the anonymous memory of its slots' enclaves.
+32 MiB and 1/64 of the capacity stay in reserve for the daemon, code, page tables and refill buffers. Enclaves get the rest, up to `memory_mib`.
+What another deployment has reserved for unwritten sectors, spares and standbys is not available, on the machine or under a shared cgroup limit. An enclave whose daemon is stopped is charged three times its table.
+A command claims a host's memory before it uses it, and fails if another deployment has taken it meanwhile. Run it again.
+Volumes in other containers count by their locks in `/proc/locks`, against the machine's memory only. A host cannot see a volume that has no process, and ignores other containers if its `/proc/meminfo` describes its own.
+Divide the memory with `memory_mib` in these cases, and between containers under one cgroup limit.
+A member is charged its table, its counters and its spares. If the volume does not fit and `--spare-limit` is absent, `create` halves the limit until it does, down to 1/32 of an array's sectors, and says so.
+A standby gives way to a member or another standby in a generation of its own. A slot that has occupied it meanwhile keeps its room and memory, so `move` may stop; run it again.

@@ -30,7 +30,7 @@ It is built on `update_many`, whose function runs on the volume thread. With `up
 
 ## Threads and windows
 
-The VM and the volume are those of [the manual](../docs/serve.md#performance), with one run per row. The library had a p50 of 0.57 ms and a p99 of 1.2 ms.
+The VM and the volume are those of the [table below](#performance), with one run per row. The library had a p50 of 0.57 ms and a p99 of 1.2 ms.
 
 | variant | 20,000/s: p50, p99 in ms | its gRPC cores | peak of one stream | of three |
 |---|---|---|---|---|
@@ -46,3 +46,25 @@ Polling costs a core per worker, and misses the target too.
 
 The tail's cause is not established. An update has four socket crossings and two more handoffs than in the library, and `serve-load` has one thread too. The background load may also have overlapped these runs.
 At the peak, the worker's profile is flat: about 20% in the allocator and 10% in `memmove`.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Performance
+
+The target is an update p99 within 1 ms of the library's. With 3 million loaded sectors at 20,000 updates/s, three runs of 8 s had 2.3, 2.2 and 2.3 ms, against the library's steady 1.3 ms. So it is at that limit.
+
+Soon after the attach it is missed. Each figure below is one run of 1 to 3 s, with all processes on one idle 32-vCPU AMD EPYC VM,
+on `up --arrays 48 --sectors 400000`, filled. The clients started 1.5 s after the attach, and `bench` warmed up for 2 s.
+
+| client | updates/s | p50 | p99 |
+|---|--:|--:|--:|
+| The library: `ramvault bench --rate 20000 --verify` | 20,000 | 0.57 ms | 1.1 to 1.2 ms |
+| One `Execute` stream: `serve-load --rate 20000` (two runs) | 20,000 | 0.95 to 1.0 ms | 3.1 to 3.5 ms |
+| The same with `--rate 0 --depth 512` | 52,000 | 8.9 ms | 20 ms |
+| Three of those, with `--distribution uniform` | 95,000 | 15 ms | 23 ms |
+| Python: `time_updates.py` | 600 | 1.6 ms | 2.4 ms |
+| The same with `--processes 16` | 7,500 | 2.1 ms | 3.2 ms |
+
+A connection uses one of the server's four threads, so open several for a higher rate. Concurrent updates of one sector conflict and repeat: with 8,192 open updates on 4,000 hot sectors, one stream reaches 36,000/s.

@@ -61,3 +61,53 @@ No run has loaded ten volumes at 20,000 updates/s each.
 
 A cache array does not take a host's last enclave while it can join a group, because `move` needs that room.
 A deployment's first cache enclaves were dedicated processes, which can take no second member. They now start as shared ones, except in a local cluster, which has no limit on enclaves.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### The directory
+
+`create --hosts-from DIR` links `hosts.toml`, `keys` and `lock` to those of `DIR`, so one edit or key rotation reaches every volume. **Keep these files in `DIR` after its volume is erased.**
+For a directory that stands alone, copy `hosts.toml` and `keys` into it first.
+
+`volume.json` names the directory's volume, also after `down`, until the next `create` there. A directory without that file stands for its credential's volume, or else for the deployment's first.
+`down` never guesses: without either file, it needs `--volume`.
+
+### Placement
+
+A host runs at most 3 enclaves for members and standbys, and one more during an upgrade, whatever the number of volumes. An enclave holds up to 256 members and 32 GiB, and serves them on one thread.
+
+| arrays | go to the first of these that has room |
+|---|---|
+| homes | 1. a new group on hosts without members, one per slot; 2. the home group with the least planned memory; 3. a new group on any hosts; 4. any group |
+| the cache array | 1. a new group on hosts without a cache member, one per slot; 2. the group with the fewest cache arrays, where homes count as one; 3. a new group on any hosts |
+
+So with one set of hosts per volume, such as 150 hosts for ten volumes in three zones, no host has members of two cache arrays. On fewer hosts, volumes compete for their enclaves' threads, and an enclave's crash costs each of its volumes a member.
+
+A group takes arrays only while all its enclaves answer on their own hosts, and only of a parity that it already has. A lost array does not close it. Hosts that are down or drained are skipped.
+If the volume does not fit, `create` first lowers its spare limit, and then takes the room of free standbys, unless a slot's host is down. With `--members-per-enclave N`, the volume shares no enclave with another, within the deployment's limit per host.
+
+### Refusals
+
+| `create --hosts-from` says | do |
+|---|---|
+| needs release 0.4.0 or later on host | Install this release there, and run `restart-host` |
+| runs or admits an enclave of release 0.3.0, or has another build | Finish `upgrade`, without `--keep-min-release` |
+| each member of the deployment has its own enclave | Run `convert` first. It refuses once a volume was added |
+| another command changed the layout, or another `create` is using the host | Run it again. Of two commands at once, one continues |
+| has a volume or its credential | After an interruption, `status` shows whether the volume exists. `down` removes whatever is left |
+
+`create` without `--hosts-from` says that the host serves another volume, also in the directory of an erased one.
+Once a volume was added, commands and daemons of release 0.3.0 cannot read the layout, and every host refuses their requests.
+
+### Erase a volume
+
+`down` makes its usual checks for the one volume, has the hosts wipe its members, and then records the erasure in the layout. That needs hosts with more than half of the slots of the first array that is not erased.
+A host that is down wipes its members when it learns the layout. Until all hosts have confirmed, `down` fails and keeps the credential; run it again. No old `layout.json` or `state.json` brings the volume back.
+
+| | |
+|---|---|
+| `down` of the last volume | stops every enclave, as on a deployment with one volume |
+| `down --volume NAME` | erases a volume whose directory is lost |
+| `down --all --force` | erases every volume, and needs no majority |

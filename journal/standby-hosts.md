@@ -70,3 +70,18 @@ The network was noisier in the first run: bare messages had a p99 of 89 to 142 m
 - A candidate of the cache array had to follow the log, and could not outrun the writer. It now takes the newest version that each range has.
 
 The operations chaos passed with the first build. At 200 updates/s and 2,048 sectors, it shows none of the three as a failure.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Healing
+
+| case | limit |
+|---|---|
+| The hosts have no room, or span only 5 domains with 10+3 | Slots without a standby stay down until their host returns or an operator moves them. `status` counts them. |
+| All five controllers are down, or the round trip to them exceeds 3 s | No standby starts, and no slot returns. `move --dead` replaces a controller. |
+| More hosts die than an array has free standbys | The same. Only `move` and `assign-standbys` add standbys. |
+| A member is paused or cut off, its host answers, and its array has no free standby | A paused one is replaced only if its host has memory for a second table. One that is cut off stays. Writes pause at a reduced spare limit until it returns or is moved. |
+| Three members ended unobserved, as by a reboot, and a fourth has a corrupt cell | Their slots stay down until an operator runs `declare-dead`. |
+| A host died and its slots occupy standbys | `down` still needs that host. Run `move --dead` first, and remove it from `hosts.toml`. |

@@ -83,3 +83,17 @@ On 32 idle vCPUs of AMD EPYC, with 3 million filled sectors and two clusters of 
 | the same with one member per enclave, 10 runs | 212 to 253 | 65 to 90 | 185 |
 | `time_takeover` with the whole volume loaded, kill to first commit | | 73, 65 | 100 |
 | the same with one member per enclave, one run | | 110 | 100 |
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### The keeper process
+
+The kernel frees a dead process's memory before it closes its sockets. So the first attach to a volume with at least 4,096 cache lines (by default, 32,768 sectors) starts one child, `ramvault-keeper`, which shares the signer's address space. The memory is then freed when the keeper exits, right after the signer.
+
+| question | answer |
+|---|---|
+| What can it do? | Read one pipe from the signer, and exit. A seccomp filter allows nothing else. It runs no signal handler, and the program's `wait` calls do not see it |
+| What does it cost? | `ps` shows the signer's memory for both processes. That memory stays in use for up to 0.4 s after the signer's exit is reported, so a signer that restarts at once on a tight machine may decide not to keep the volume |
+| When does it not help? | If both die at once, as in an out-of-memory kill or the kill of a cgroup. There is none before Linux 5.9, where a sandbox refuses `clone` or seccomp, or if the attaching thread has a seccomp filter and `no_new_privs`, because that filter could kill the signer. A filter that is installed after the attach must allow `wait4` |

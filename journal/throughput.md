@@ -120,3 +120,14 @@ Under 2 million offered writes/s, the combiner spent its time on refusals and se
 **What limits it now.** A write costs 55 to 70 us: about 37 in the members and 25 to 30 in the signer, so even 32 full cores would give about 530,000/s. Its 26 shards are 11 KB,
 which pass through the encoder, two session ciphers, four copies, the tags and the wipes, mostly from memory that is not cached. Waking a member costs its sender 30 us, which is 13% of a home thread.
 The combiner is 70% busy at 320,000/s. Without CPU affinity one run gave 187,000/s against 303,000/s. The remaining large step is [omitting spares](omitting-spares.md), with the writer supplying them to late members.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Throughput
+
+Throughput grows with the number of open operations, because a message costs a member one wakeup whatever its size. Keep about 128 operations open per home array for bulk work.
+A request goes at once while fewer than two are unanswered at its home. Beyond 256 open operations, and unless a write waits for a cache line, a home's commands also wait for its share of the excess: at most 128 sectors, and 250 us per sector of that share.
+
+The library sets no allocator and pins no thread.

@@ -49,3 +49,27 @@ The zone's first hosts start standbys for the slots of its later ones, whose gra
 ## What assumed 13 slots
 
 `status`, the alerts and `bench --fault` take the counts from the geometry. The operations chaos checked a limit of 3, and had no topology with fewer than 6 domains; it now has `--three-zones`, and passed seed 1 with 51 faults and commands in 105 s. The other chaos runs still start only 10+3.
+
+## Details from the manual
+
+The manual no longer lists these cases and measurements. They are as of `8f5e774b`.
+
+### Three or four zones
+
+`create` chooses the least parity that survives one domain, and prints what it costs. `--parity` overrides it. The limit per domain, which the other pages give as 3, is the parity.
+
+| domains | members of an array | memory | after one domain's loss |
+|---|---|---|---|
+| 5 or more | 10+3 | 1.50 times the data | 0 to 2 more may fail |
+| 4 | 10+4 | 1.61 times | 0 or 1 more may fail |
+| 3 | 10+5 | 1.73 times | none may fail |
+
+Use at least 3 hosts per zone. Then a dead machine's slots heal on standbys in its zone, and planned work needs no option:
+
+| command | how every array keeps all its members |
+|---|---|
+| `move`, `rebalance` | Each member hands over to a successor that has filled first. |
+| `upgrade` | The same, on the member's host. If that has no memory for the successor, the command stops and names the `--margin` with which the member may leave first. |
+| `restart-host --drain` | It first moves the host's slots to other hosts, and gives the host standbys. They stay there until `rebalance`. If no host can take them, it refuses without `--margin`. |
+
+A zone that is cut off or off is not replaced, because the other zones may hold no more. Its slots refill when it returns.
