@@ -1,5 +1,5 @@
 //! Encrypted backups of a [`Volume`](ramvault::Volume), and restores that never roll back silently.
-//! `docs/backup.md` is the guide.
+//! `docs/guides/backup.md` is the guide.
 //!
 //! ```
 //! use ramvault_backup::{BackupLoop, BackupOptions, BackupReader, Identities, Recipients};

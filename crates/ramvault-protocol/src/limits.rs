@@ -1,4 +1,4 @@
-//! The caps, windows and batch sizes of the protocol. `docs/limits.md` lists what happens at each.
+//! The caps, windows and batch sizes of the protocol. `limits.md`, beside this file, lists what happens at each.
 //!
 //! The simulator draws every cap small enough to be reached, and a sweep fails unless it reaches each [`Cap`].
 

@@ -96,5 +96,10 @@ pub use tuning::Tuning;
 pub use update::{SectorUpdate, Updated};
 pub use volume::Volume;
 
+/// Makes the guide's examples documentation tests.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/integration.md")]
+struct IntegrationGuide;
+
 /// The size of a sector. A shorter payload is padded with zeros.
 pub const SECTOR_BYTES: usize = 4096;

@@ -25,6 +25,7 @@ mod operations_chaos;
 mod planned_work;
 mod rebalance;
 mod recovery;
+mod runbooks;
 mod shared_enclaves;
 mod signer_memory;
 mod standby;

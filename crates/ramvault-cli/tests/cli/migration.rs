@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::support::updates::UpdateLoad;
 use crate::support::{
     HOSTILE_RATES, LITERAL, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command,
-    get_ramvault_path, send_signal, wait_until,
+    send_signal, wait_until,
 };
 use ramvault::{
     Error, InvalidArgument, Lifecycle, MigrationError, MigrationSpec, OnlineMigrationSpec, Options, Sector,
@@ -419,24 +419,6 @@ fn only_the_current_signer_can_retire_a_volume_and_restarts_do_not_undo_it() {
             serde_json::from_slice(&cluster.run(&["status", "--json"]).stdout).unwrap();
         status["arrays"].as_array().unwrap().iter().all(|array| array["lifecycle"]["state"] == "retired")
     });
-}
-
-#[test]
-fn the_documented_trial_runs_as_pasted() {
-    let page = include_str!("../../../../docs/migration.md");
-    let script = page.split("```sh\n").nth(1).unwrap().split("```").next().unwrap();
-    let directory = tempfile::tempdir().unwrap();
-    let path = format!(
-        "{}:{}",
-        Path::new(get_ramvault_path()).parent().unwrap().display(),
-        std::env::var("PATH").unwrap()
-    );
-    let output = Command::new("sh").args(["-ec", script]).env("PATH", path).current_dir(&directory).output();
-    for name in ["old", "new"] {
-        create_command("down", &directory.path().join(name)).args(["--yes", "--force"]).output().unwrap();
-    }
-    let output = String::from_utf8(assert_success(output.unwrap())).unwrap();
-    assert!(output.contains("1 written, 1 discarded") && output.contains("counter=7"), "{output}");
 }
 
 #[test]
