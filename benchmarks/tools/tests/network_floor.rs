@@ -37,3 +37,21 @@ fn rounds_without_a_quorum_count_as_timeouts() {
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert!(report["failed_server_count"] == 1 && report["quorum"]["p50_us"] == 5_000_000, "{report}");
 }
+
+#[test]
+fn a_download_reports_its_rate_and_names_a_server_that_fails() {
+    let mut server =
+        Command::new(PROGRAM).args(["serve", "127.0.0.1:0"]).stdout(Stdio::piped()).spawn().unwrap();
+    let address = BufReader::new(server.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let run_download =
+        || Command::new(PROGRAM).args(["download", "--seconds=1", &address, &address]).output().unwrap();
+    let output = run_download();
+    server.kill().unwrap();
+    server.wait().unwrap();
+
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["bytes_per_s"].as_f64().unwrap() > 0.0, "{report}");
+    assert!(
+        String::from_utf8_lossy(&run_download().stderr).contains(&format!("cannot connect to {address}"))
+    );
+}

@@ -9,6 +9,8 @@ use clap::{Parser, value_parser};
 use serde_json::json;
 
 const MAX_MESSAGE_BYTES: u32 = 1 << 20;
+/// Replies that a download keeps requested on each link, so that no round trip leaves it idle.
+const DOWNLOAD_WINDOW: usize = 4;
 /// A link that is silent for this long has failed, and each of its later rounds counts as this long.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -18,6 +20,16 @@ enum Command {
     Serve { address: SocketAddr },
     /// Send rounds of one request to every server at a fixed rate, and print the latencies as JSON
     Measure(Load),
+    /// Download from all servers at once, as fast as the network allows, and print the rate as JSON
+    Download(Download),
+}
+
+#[derive(clap::Args)]
+struct Download {
+    #[arg(required = true, value_name = "HOST:PORT")]
+    servers: Vec<String>,
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u32).range(1..=600))]
+    seconds: u32,
 }
 
 /// The defaults are what a signer exchanges with each of 13 hosts at 20,000 updates/s.
@@ -57,8 +69,8 @@ fn serve_requests(socket: TcpStream) -> io::Result<()> {
     }
 }
 
-fn connect_server(server: &str) -> io::Result<TcpStream> {
-    let socket = TcpStream::connect(server)?;
+fn connect_server(server: &str) -> anyhow::Result<TcpStream> {
+    let socket = TcpStream::connect(server).with_context(|| format!("cannot connect to {server}"))?;
     socket.set_nodelay(true)?;
     socket.set_read_timeout(Some(REPLY_TIMEOUT))?;
     socket.set_write_timeout(Some(REPLY_TIMEOUT))?;
@@ -95,9 +107,7 @@ fn measure_load(load: Load) -> anyhow::Result<()> {
     let Load { servers, rate, request_bytes, reply_bytes, quorum, seconds } = load;
     let quorum = usize::from(quorum);
     anyhow::ensure!(quorum <= servers.len(), "--quorum {quorum} exceeds the {} servers", servers.len());
-    let connect =
-        |server: &String| connect_server(server).with_context(|| format!("cannot connect to {server}"));
-    let sockets = servers.iter().map(connect).collect::<anyhow::Result<Vec<_>>>()?;
+    let sockets = servers.iter().map(|server| connect_server(server)).collect::<anyhow::Result<Vec<_>>>()?;
     let header = [request_bytes, reply_bytes].map(u32::to_le_bytes);
     let request = [header.as_flattened(), &vec![0; request_bytes as usize]].concat();
     let origin = Instant::now() + Duration::from_millis(100);
@@ -125,9 +135,42 @@ fn measure_load(load: Load) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns the bytes that arrive until `deadline`.
+fn download_replies(mut socket: &TcpStream, deadline: Instant) -> io::Result<u64> {
+    let request = [0, MAX_MESSAGE_BYTES].map(u32::to_le_bytes);
+    let (mut reply, mut byte_count) = (vec![0; MAX_MESSAGE_BYTES as usize], 0);
+    socket.write_all(&request.as_flattened().repeat(DOWNLOAD_WINDOW))?;
+    while Instant::now() < deadline {
+        socket.read_exact(&mut reply)?;
+        socket.write_all(request.as_flattened())?;
+        byte_count += u64::from(MAX_MESSAGE_BYTES);
+    }
+    Ok(byte_count)
+}
+
+fn measure_download(Download { servers, seconds }: Download) -> anyhow::Result<()> {
+    let sockets = servers.iter().map(|server| connect_server(server)).collect::<anyhow::Result<Vec<_>>>()?;
+    let start = Instant::now();
+    let deadline = start + Duration::from_secs(seconds.into());
+    let byte_count = std::thread::scope(|scope| {
+        let threads = Vec::from_iter(
+            sockets.iter().map(|socket| scope.spawn(move || download_replies(socket, deadline))),
+        );
+        let results =
+            threads.into_iter().map(|thread| thread.join().expect("download_replies does not panic"));
+        results
+            .zip(&servers)
+            .map(|(result, server)| result.with_context(|| format!("cannot download from {server}")))
+            .sum::<anyhow::Result<u64>>()
+    })?;
+    println!("{}", json!({ "bytes_per_s": (byte_count as f64 / start.elapsed().as_secs_f64()).round() }));
+    Ok(())
+}
+
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Measure(load) => measure_load(load),
+        Command::Download(download) => measure_download(download),
         Command::Serve { address } => {
             let listener =
                 TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;

@@ -83,6 +83,34 @@ fn a_history_is_checked_across_a_killed_signer() {
 }
 
 #[test]
+fn a_standby_continues_the_history_of_a_killed_signer() {
+    let cluster = TestCluster::start(2, SECTOR_COUNT);
+    let path = cluster.directory().join("history");
+    let history_option = format!("--history={}", path.display());
+    let get_history_bytes = || path.metadata().map_or(0, |file| file.len());
+    run_bench(&cluster, &["--seconds=0"]);
+    let mut command = cluster.command("bench");
+    let mut signer = command.args([&history_option, "--rate=500", "--seconds=600"]).spawn().unwrap();
+    wait_until("the signer commits", || get_history_bytes() > 10_000);
+
+    let report = std::thread::scope(|scope| {
+        let standby_options = [&history_option, "--standby", "--rate=500", "--seconds=0.2"];
+        let cluster = &cluster;
+        let standby = scope.spawn(move || run_bench(cluster, &standby_options));
+        let initial_bytes = get_history_bytes();
+        wait_until("the signer commits beside the standby", || get_history_bytes() > initial_bytes + 200_000);
+        let has_standby_ended = standby.is_finished();
+        signer.kill().unwrap();
+        signer.wait().unwrap();
+        assert!(!has_standby_ended);
+        standby.join().unwrap()
+    });
+    let history = &report["history"];
+    assert!(history["signer_count"] == 2 && history["violation_count"] == 0, "{history}");
+    assert!(report["attach_to_first_commit_ms"].is_null(), "{report}");
+}
+
+#[test]
 fn tuning_options_are_named_in_the_report() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     let tuning =

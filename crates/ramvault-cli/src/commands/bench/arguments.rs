@@ -26,6 +26,10 @@ pub struct Arguments {
     #[command(flatten)]
     pub(super) attach: AttachArguments,
 
+    /// Wait until the connected signer has exited, and then take over
+    #[arg(long, conflicts_with = "force")]
+    pub(super) standby: bool,
+
     /// The operation to measure; a transfer moves an amount from the selected sector to sector 0
     #[arg(long, default_value = "update", ignore_case = true,
           value_parser = PossibleValuesParser::new(["update", "write", "read", "update-many", "transfer"]).try_map(parse_operation))]

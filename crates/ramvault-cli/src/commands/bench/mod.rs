@@ -14,7 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use ramvault::{Options, block_on};
+use ramvault::{Options, Volume, block_on};
 use ramvault_harness::history::HistoryFile;
 use ramvault_harness::load::{
     HistoryRecorder, OperationKind, Verifier, VolumeTarget, Workload, get_process_cpu_time, run_load,
@@ -38,7 +38,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let fault = arguments.fault.create_fault(&cluster, &workload)?;
     let migration = arguments.migration.create_migration(arguments.attach.force)?;
     let backup = arguments.backup.create_plan()?;
-    arguments.attach.check_signer(&cluster)?;
+    if !arguments.standby {
+        arguments.attach.check_signer(&cluster)?;
+    }
     let history_file = arguments.history.as_deref().map(HistoryFile::open).transpose()?.map(Arc::new);
 
     let options = arguments.create_volume_options();
@@ -48,11 +50,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     // Allocating it after the attach would let the signer warm up before the first second.
     let verifier = Arc::new(Verifier::new(credential.capacity(), rand::random()));
     let attach_start = Instant::now();
-    let volume = attach_volume()?;
+    let volume = match arguments.standby {
+        true => block_on(Volume::wait_for_takeover(&credential, &cluster.get_addresses(), options.clone()))
+            .context("cannot take over")?,
+        false => attach_volume()?,
+    };
     let recorder = HistoryRecorder::record_attach(history_file.clone(), volume.epoch());
     let has_committed =
         VolumeTarget::rewrite_first_sector(&volume, &recorder).context("cannot access sector 0")?;
-    let attach_to_first_commit = has_committed.then(|| attach_start.elapsed());
+    // A standby's time would include its wait for the other signer.
+    let attach_to_first_commit = (has_committed && !arguments.standby).then(|| attach_start.elapsed());
 
     let target = VolumeTarget::with_verifier(volume, recorder, verifier);
     let target = preparation::prepare_volume(target, attach_volume, &credential, &arguments, &workload)?;
