@@ -111,3 +111,18 @@ A host that is down wipes its members when it learns the layout. Until all hosts
 | `down` of the last volume | stops every enclave, as on a deployment with one volume |
 | `down --volume NAME` | erases a volume whose directory is lost |
 | `down --all --force` | erases every volume, and needs no majority |
+
+## Free standbys do not decide where homes go
+
+A group took further arrays only as far as each of its standbys' hosts had the memory. The first volumes leave so much room that a group gets six standbys, some beside members. One of those then stopped the group's growth, and `create` started a further group on the hosts without members, which the large groups needed.
+
+54 hosts in three zones with 700 MiB each, and 10 volumes of 16 homes, which fit with one standby per group and zone:
+
+| | home groups | standbys of the first three | slots of the last volume without a standby |
+|---|--:|---|--:|
+| before | 6 | 0, 1 and 3 | 165 of 255 |
+| the plan is also made without the free standbys, which give way if the homes would go elsewhere | 3 | 3 each | 0 |
+
+The cost is that no group has a free standby during such a `create`, as was already the case when a volume fitted only without them. They stay if a slot's host is down.
+
+Wrong guess: the first run that showed this also lacked memory, because I had counted a member's 4 MiB once per enclave.

@@ -180,6 +180,26 @@ fn a_volume_takes_added_hosts_and_a_move_covers_every_volume() {
 }
 
 #[test]
+fn a_free_standby_on_a_full_host_does_not_force_a_further_group() {
+    // A host has memory for the homes of two volumes. With 5 hosts beyond the slots, the sixth standby is beside a member.
+    let domains = Vec::from_iter((0..18).map(|index| format!("d{index}")));
+    let deployment =
+        TestDeployment::start(&Vec::from_iter(domains.iter().map(String::as_str)), "memory_mib = 230");
+    let volume = ["--arrays=2", "--sectors=200000", "--spare-limit=100", "--cache-lines=1000"];
+    let (first, _hosts) = deployment.create_volume(&volume);
+    let second = add_volume(&first, &volume);
+
+    let list_home_pids = |cluster: &TestCluster| {
+        let status = wait_for_healthy_volume(cluster);
+        assert_eq!(status.list_slots_without_standby().len(), 0);
+        BTreeSet::from_iter(
+            status.arrays[..2].iter().flat_map(|array| &array.members).map(|member| member.pid),
+        )
+    };
+    assert_eq!(list_home_pids(&second), list_home_pids(&first));
+}
+
+#[test]
 fn a_refused_addition_names_its_cause_and_its_directory_erases_nothing() {
     let first = TestCluster::start_with(&[LITERAL, "--arrays=1", "--sectors=64"]);
     assert_success(first.write_sector(1, b"first"));

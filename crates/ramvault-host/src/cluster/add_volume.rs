@@ -36,6 +36,17 @@ struct Addition {
     groups: AddedArrays,
 }
 
+impl Addition {
+    /// Returns the index of each home's group, in the order of the groups.
+    fn list_home_groups(&self) -> Vec<usize> {
+        let cache_array = self.shapes.len() - 1;
+        let groups = self.groups.iter().flat_map(|(&index, plan)| {
+            plan.arrays.iter().filter(move |&&array| array != cache_array).map(move |_| index)
+        });
+        groups.collect()
+    }
+}
+
 impl Cluster {
     /// Creates a volume in `directory`, on the daemons and enclaves of the deployment of `source_path`, and returns once
     /// it is healthy. `build`, if given, must be the one that they run.
@@ -140,17 +151,24 @@ impl Cluster {
         save_layout(&self.hosts, base)
     }
 
-    /// Returns a plan for the current layout, and its status. If the volume fits only without the free standbys, it
-    /// first commits a generation that drops them.
+    /// Returns a plan for the current layout, and its status. If the free standbys keep the volume out, or its homes out
+    /// of their best groups, it first commits a generation that drops them. A further group would take the memory of
+    /// the hosts without members, which every group needs for its standbys once it has grown.
     fn plan_with_standbys(&self, options: &VolumeOptions) -> Result<(Addition, ClusterStatus)> {
         let (status, base) = (self.get_status(), self.get_layout());
         let result = self.plan_addition(options, &base, &status);
         // The volume may fit once a host has returned, and until then its groups need their standbys most.
-        if result.is_ok() || check_slot_hosts(&base, &status).is_err() {
+        if check_slot_hosts(&base, &status).is_err() {
             return Ok((result?, status));
         }
         let reduced = self.remove_free_standbys(&base, &status);
-        self.plan_addition(options, &reduced, &status)?;
+        // A lower spare limit comes before the loss of standbys.
+        let options = &result.as_ref().map_or(options, |addition| &addition.options).clone();
+        match (result, self.plan_addition(options, &reduced, &status)) {
+            (Ok(addition), Ok(best)) if addition.list_home_groups() != best.list_home_groups() => {}
+            (Ok(addition), _) => return Ok((addition, status)),
+            (Err(_), best) => drop(best?),
+        }
         self.commit_layout(&base, reduced, &status)?;
         let status = self.get_status();
         Ok((self.plan_addition(options, &self.get_layout(), &status)?, status))
