@@ -37,3 +37,12 @@ They share hosts and nothing else, so they scale linearly until the hosts' packe
 - A transfer between two volumes is not atomic. The example signer has a [protocol](cross-volume-transfers.md) for it, which costs four round trips instead of one.
 - Each volume has its own cache array, so 13 more busy processes.
 - Moving wallets between volumes is a copy and a delete, which the signers must order themselves.
+
+## The question for separate machines
+
+One machine holds at most a tenth of 100 million sectors, and its 32 cores carry 10 signers only at a small fraction of their rate. So it cannot tell:
+
+1. Do 10 signers at 20,000 updates/s each, on volumes that share enclaves in three zones, get 90% of linear throughput and a p99 within 1.5 times that of one?
+2. Do a dead machine and a rebooted zone heal under that load, with enclaves of 16 GB, before the spares run out?
+
+The smallest cluster is set by memory: 708 GB of tables on machines with at most 32 GiB. Three groups of 15 machines with 24 GiB hold them, and each group needs one empty machine per zone for its standby. That is 54 machines with 6 cores, and 10 signers with 8.
