@@ -16,6 +16,9 @@ use crate::{ArrayStatus, ClusterStatus, Layout, MemberState, PendingLeave, SlotI
 
 /// How long a successor may make no progress while its array receives messages that it cannot decode.
 const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A step waits for its next poll at most this fraction of its duration, down to `MIN_POLL_INTERVAL`.
+const POLL_DIVISOR: u32 = 4;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct Replacement<'a> {
     pub slots: &'a [SlotId],
@@ -248,7 +251,9 @@ impl Cluster {
                     pending.len()
                 );
             }
-            std::thread::sleep(POLL_INTERVAL);
+            std::thread::sleep(
+                (last_change.elapsed() / POLL_DIVISOR).clamp(MIN_POLL_INTERVAL, POLL_INTERVAL),
+            );
         }
     }
 
