@@ -105,6 +105,12 @@ impl HostAgent {
         newer.max_by_key(|(_, orders)| orders.generation).map(|(controller, _)| controller)
     }
 
+    /// Returns whether every controller has recently sent orders for this host's generation. They would name a newer one.
+    pub fn is_plan_confirmed(&self, now: Timestamp) -> bool {
+        let current = self.iter_orders(now).filter(|(_, orders)| self.plan.generation == orders.generation);
+        !self.plan.controllers.is_empty() && current.count() == self.plan.controllers.len()
+    }
+
     /// Returns the slots whose members this host's members should ask, for [`Report::survey`](crate::Report::survey).
     pub fn list_survey_slots(&self, now: Timestamp) -> Vec<SlotId> {
         self.select_orders(now).map(|orders| orders.survey_slots.clone()).unwrap_or_default()

@@ -81,21 +81,30 @@ pub(crate) fn save_json(path: &Path, content: &impl Serialize, mode: u32) -> Res
 /// For state without secrets in which a flipped bit must not pass as another value.
 pub(crate) fn save_json_with_checksum(path: &Path, content: &impl Serialize, mode: u32) -> Result<()> {
     let mut value = serde_json::to_value(Versioned { format_version: FORMAT_VERSION, content })?;
-    value[CHECKSUM_KEY] = compute_checksum(&mut value).into();
-    write_atomically(path, format!("{value}\n").as_bytes(), mode)
+    let mut text = encode_canonically(&mut value);
+    drop(value);
+    let checksum = compute_checksum(&text);
+    // After the object's opening brace. It has at least `format_version`.
+    text.insert_str(1, &format!(r#""{CHECKSUM_KEY}":"{checksum}","#));
+    text.push('\n');
+    write_atomically(path, text.as_bytes(), mode)
 }
 
 /// Depends on neither whitespace nor the order of keys.
-fn compute_checksum(value: &mut Value) -> String {
+fn encode_canonically(value: &mut Value) -> String {
     value.sort_all_objects();
-    hex::encode(ramvault_codec::compute_digest(value.to_string().as_bytes()))
+    serde_json::to_string(value).expect("a JSON value serializes")
+}
+
+fn compute_checksum(canonical_text: &str) -> String {
+    hex::encode(ramvault_codec::compute_digest(canonical_text.as_bytes()))
 }
 
 fn verify_checksum(bytes: &[u8]) -> Result<()> {
     let mut value: Value = serde_json::from_slice(bytes)?;
     let expected = value.as_object_mut().and_then(|fields| fields.remove(CHECKSUM_KEY));
     ensure!(
-        expected.is_none_or(|expected| expected == compute_checksum(&mut value)),
+        expected.is_none_or(|expected| expected == compute_checksum(&encode_canonically(&mut value))),
         "the file is damaged: its content does not match its checksum"
     );
     Ok(())

@@ -6,6 +6,7 @@
 
 mod locks;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
@@ -17,7 +18,7 @@ use ramvault_enclave::CgroupCharge;
 use serde::{Deserialize, Serialize};
 
 use self::locks::{LockListing, compute_directory_tag};
-pub(crate) use self::locks::{ReservationLocks, compute_volume_tag};
+pub(crate) use self::locks::{LockedAmounts, ReservationLocks, compute_volume_tag};
 use crate::ClusterDirectory;
 use crate::system::get_anonymous_bytes;
 
@@ -139,6 +140,7 @@ fn list_published_amounts(pid: &str) -> Option<BTreeMap<(String, String), u64>> 
 pub(crate) fn survey_reservations(
     directory: &ClusterDirectory,
     own_pids: &BTreeSet<u32>,
+    locked_amounts: &LockedAmounts,
 ) -> Vec<Reservation> {
     let own_network_id = get_network_id("self").unwrap_or(0);
     let mut networks = BTreeMap::from([(own_network_id, Vec::new())]);
@@ -146,8 +148,10 @@ pub(crate) fn survey_reservations(
     for process in entries.filter_map(|entry| read_process(entry.file_name().to_str()?)) {
         networks.entry(process.network_id).or_default().push(process);
     }
-    let locks = LockListing::read().unwrap_or_default();
-    let (mut reservations, directory_volumes) = (Vec::new(), locks.list_directory_volumes());
+    // Only an enclave without a daemon needs them.
+    let directory_volumes =
+        LazyCell::new(|| LockListing::read().unwrap_or_default().list_directory_volumes());
+    let mut reservations = Vec::new();
     for (network_id, processes) in networks {
         let is_own_network = network_id == own_network_id;
         let pids = processes.iter().map(|process| process.pid.to_string());
@@ -178,14 +182,14 @@ pub(crate) fn survey_reservations(
         }));
     }
     if does_meminfo_describe_machine() {
-        add_hidden_reservations(&mut reservations, locks.sum_amounts());
+        add_hidden_reservations(&mut reservations, locked_amounts);
     }
     reservations
 }
 
 /// Adds the part of each volume's `locked_amounts` that `reservations` does not cover yet.
-fn add_hidden_reservations(reservations: &mut Vec<Reservation>, locked_amounts: BTreeMap<u64, u64>) {
-    for (tag, locked_bytes) in locked_amounts {
+fn add_hidden_reservations(reservations: &mut Vec<Reservation>, locked_amounts: &LockedAmounts) {
+    for (&tag, &locked_bytes) in &locked_amounts.volume_bytes {
         let visible = reservations.iter().filter(|other| other.volume_tag == Some(tag));
         let bytes = visible.map(|other| other.charge.bytes).fold(locked_bytes, u64::saturating_sub);
         reservations.push(Reservation { volume_tag: Some(tag), charge: create_charge(None, bytes) });

@@ -47,7 +47,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let moved_count = cluster.move_slots(&options, &create_step_reporter())?;
     println!("moved {}; host {} holds none", format_count(moved_count, "slot"), options.source);
-    format_standby_warning(&cluster.get_status()).inspect(|warning| eprintln!("{warning}"));
+    format_standby_warning(&cluster.get_cached_status()).inspect(|warning| eprintln!("{warning}"));
     Ok(())
 }
 

@@ -7,7 +7,6 @@ use ramvault_protocol::MemoryPlan;
 
 use super::{Cluster, create_candidate};
 use crate::placement::CandidateHost;
-use crate::status::Presence;
 use crate::{ClusterStatus, HostConfig, Layout, SlotId};
 
 /// Returns the memory of one member, by array.
@@ -23,9 +22,7 @@ pub(super) fn sum_member_bytes(member_bytes: &[u64], slots: &[SlotId]) -> u64 {
 fn list_charged_slots(host_name: &str, layout: &Layout, status: &ClusterStatus) -> BTreeSet<SlotId> {
     let mut ids = BTreeSet::from_iter(layout.get_host_slots(host_name));
     for (array, array_status) in status.arrays.iter().enumerate() {
-        let known =
-            array_status.slot_hosts.clone().filter_entries(|_, _, presence| presence != Presence::Unknown);
-        ids.extend(known.list_slots(|name| name == host_name).into_iter().map(|slot| SlotId { array, slot }));
+        ids.extend(array_status.slot_hosts.iter_known_slots(host_name).map(|slot| SlotId { array, slot }));
     }
     ids
 }

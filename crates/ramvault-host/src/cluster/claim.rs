@@ -6,11 +6,15 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use anyhow::{Context, Result};
 
 use super::{HostSet, STATUS_TIMEOUT};
-use crate::control::{ChangeRequest, HostClient, LEASE_DURATION, Request, generate_random_id, query_hosts};
+use crate::control::{
+    ChangeRequest, HostClient, LEASE_DURATION, Request, generate_random_id, query_hosts, query_hosts_bounded,
+};
 use crate::{HostConfig, Layout};
 
 /// A claim survives several lost renewals.
 const RENEWALS_PER_LEASE: u32 = 5;
+/// Two commands with different lists of hosts may both fail if their first common host is not among these.
+const SEQUENTIAL_CLAIM_COUNT: usize = 32;
 
 impl HostSet {
     /// Claims the selected hosts, whose layouts have `base_generation`, and runs `task` with the claim's id. If that
@@ -28,9 +32,12 @@ impl HostSet {
                 base_generation,
             }))
         };
-        // In one order, so that the loser fails at the first host and holds none that the winner needs.
+        // In one order, so that the loser fails at the first hosts and holds none that the winner needs. The others
+        // are claimed concurrently, because the first leases would expire before a thousand sequential requests end.
         clients.sort_by(|left, right| left.host.name.cmp(&right.host.name));
-        let result = clients.iter().try_for_each(claim_host).and_then(|()| {
+        let (first, others) = clients.split_at(clients.len().min(SEQUENTIAL_CLAIM_COUNT));
+        let claim_others = |()| query_hosts_bounded(others.to_vec(), claim_host).into_iter().collect();
+        let result = first.iter().try_for_each(claim_host).and_then(claim_others).and_then(|()| {
             let (sender, receiver) = channel::<()>();
             std::thread::scope(|scope| {
                 let clients = &clients;

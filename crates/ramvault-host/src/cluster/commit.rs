@@ -13,6 +13,7 @@ use crate::agreement::{
 };
 use crate::control::{
     ChangeRequest, ChannelError, HostClient, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts,
+    query_hosts_bounded,
 };
 use crate::layout::LayoutChange;
 use crate::{ClusterStatus, HostStatus, Layout};
@@ -129,7 +130,7 @@ impl Cluster {
         let receivers = BTreeMap::from_iter(lagging.map(|host| (host.name.clone(), accepts_changes(host))));
         let clients = self.hosts.create_clients(|host| receivers.contains_key(&host.name));
         let change = LayoutChange::new(&base, &layout).map(Arc::new);
-        query_hosts(clients, REQUEST_TIMEOUT, move |client| {
+        query_hosts_bounded(clients, move |client| {
             let change = change.clone().filter(|_| receivers[&client.host.name]);
             let request = Request::ApplyLayout { layout: layout.clone(), creation_id: None };
             send_compact_request::<()>(

@@ -3,20 +3,25 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Arc;
+use std::sync::mpsc::channel;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use ramvault::Geometry;
 use ramvault_channel::Measurement;
 use ramvault_protocol::ArrayId;
 
 use super::{STATUS_TIMEOUT, save_layout};
-use crate::control::{HostClient, Keyring, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::agreement::is_acceptor;
+use crate::control::{HostClient, Keyring, LayoutHeader, Request, query_hosts, query_hosts_bounded};
 use crate::directory::{VolumeFile, VolumeSelection};
 use crate::files::try_lock_file;
 use crate::layout::{ReportedLayouts, download_layouts, query_headers};
 use crate::{ClusterDirectory, Deployment, HostConfig, Layout};
+
+/// For one host's copy of a layout, which has up to tens of megabytes.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The hosts of a cluster directory, with or without a volume.
 pub(super) struct HostSet {
@@ -77,13 +82,13 @@ impl HostSet {
             .collect()
     }
 
-    /// Runs `task` on the selected hosts at once, and fails if any of them does.
+    /// Runs `task` on the selected hosts concurrently, and fails if any of them does.
     pub fn run_on_hosts<T: Send + 'static>(
         &self,
         filter: impl Fn(&HostConfig) -> bool,
         task: impl Fn(&HostClient) -> Result<T> + Send + Sync + 'static,
     ) -> Result<Vec<T>> {
-        query_hosts(self.create_clients(filter), REQUEST_TIMEOUT, task).into_iter().collect()
+        query_hosts_bounded(self.create_clients(filter), task).into_iter().collect()
     }
 
     pub fn lock_directory(&self) -> Result<DirectoryLock> {
@@ -97,26 +102,56 @@ impl HostSet {
 
     /// Returns the hosts' newest layout, so that a volume outlives its operator's directory. It is one with the
     /// volume that the directory names, if it names any.
-    pub fn restore_layout(&self) -> Option<Arc<Layout>> {
-        let (layouts, volume_id) =
-            (self.query_verified_layouts(STATUS_TIMEOUT), self.selection.lock().get_named_id());
+    /// It fails if it finds none and a host is silent.
+    pub fn restore_layout(&self) -> Result<Option<Arc<Layout>>> {
+        let answers = query_headers(self.create_clients(|_| true), 0, STATUS_TIMEOUT);
+        let silent_count = self.deployment.hosts.len() - answers.len();
+        let claims =
+            Vec::from_iter(answers.into_iter().filter_map(|(client, header)| Some((client, header?))));
+        let downloads = download_layouts(claims.clone(), DOWNLOAD_TIMEOUT);
+        // Each host counts for the deployment that it names.
+        let layouts = claims.iter().filter_map(|(client, header)| {
+            Some((client.host.name.clone(), downloads.find_newest(header.volume_id)?))
+        });
+        let (layouts, volume_id) = (ReportedLayouts(layouts.collect()), self.selection.lock().get_named_id());
         let newest = match volume_id {
             Some(volume_id) => layouts.find_deployment(volume_id),
             None => layouts.select_served_volume().or_else(|| layouts.select_volume(|_| true)),
         };
+        ensure!(
+            newest.is_some() || silent_count == 0,
+            "{} has no volume of its own, and {silent_count} of {} hosts do not answer whether they have one",
+            self.directory.path().display(),
+            self.deployment.hosts.len()
+        );
         // The files are a cache here, and a read-only directory must not fail `status`.
-        newest.inspect(|layout| drop(save_layout(self, layout)))
+        Ok(newest.inspect(|layout| drop(save_layout(self, layout))))
     }
 
-    /// Returns a later generation than `layout` from a host that names one within `header_timeout`.
+    /// Returns a later generation than `layout` that a host names within `header_timeout`.
     pub fn fetch_newer_layout(&self, layout: &Layout, header_timeout: Duration) -> Option<Arc<Layout>> {
-        let answers =
-            query_headers(self.create_clients(|_| true), layout.generation, header_timeout).into_iter();
-        let claims = answers.filter_map(|(client, header)| Some((client, header?)));
-        let claims = claims.filter(|(_, header)| header.volume_id == layout.volume_id).collect();
-        download_layouts(claims, STATUS_TIMEOUT)
-            .find_newest(layout.volume_id)
-            .filter(|newer| newer.is_newer_than(layout))
+        download_newer_layout(
+            layout,
+            query_headers(self.create_clients(|_| true), layout.generation, header_timeout),
+        )
+    }
+
+    /// Like [`Self::fetch_newer_layout`], but it waits only for a majority of the acceptors of `layout`.
+    pub fn fetch_acceptors_layout(&self, layout: &Layout) -> Option<Arc<Layout>> {
+        let clients = self.create_clients(|host| is_acceptor(layout, &host.name));
+        let (answer_count, generation) = (clients.len() / 2 + 1, layout.generation);
+        let (sender, receiver) = channel();
+        for client in clients {
+            let sender = sender.clone();
+            let query = move || {
+                query_headers(vec![client], generation, STATUS_TIMEOUT)
+                    .pop()
+                    .map(|answer| sender.send(answer).ok())
+            };
+            std::thread::Builder::new().spawn(query).ok();
+        }
+        drop(sender);
+        download_newer_layout(layout, receiver.into_iter().take(answer_count).collect())
     }
 
     /// Omits the hosts that are silent, or whose layout the current keys do not verify.
@@ -182,4 +217,15 @@ impl HostSet {
     pub fn get_domain_limit(&self, geometry: Geometry) -> usize {
         if self.deployment.local { geometry.slot_count() } else { geometry.loss_tolerance() }
     }
+}
+
+fn download_newer_layout(
+    layout: &Layout,
+    answers: Vec<(HostClient, Option<LayoutHeader>)>,
+) -> Option<Arc<Layout>> {
+    let claims = answers.into_iter().filter_map(|(client, header)| Some((client, header?)));
+    let claims = claims.filter(|(_, header)| header.volume_id == layout.volume_id).collect();
+    download_layouts(claims, DOWNLOAD_TIMEOUT)
+        .find_newest(layout.volume_id)
+        .filter(|newer| newer.is_newer_than(layout))
 }

@@ -58,8 +58,8 @@ use crate::{ClusterDirectory, ClusterStatus, Deployment, HostConfig, Layout, Slo
 
 /// A host reports a missing or damaged build as a crash loop until it has downloaded it.
 const CRASH_LOOP_TIMEOUT: Duration = Duration::from_secs(8);
-/// With `STATUS_TIMEOUT`, below the 2 s that `status` promises.
-const HEADER_TIMEOUT: Duration = Duration::from_millis(200);
+/// Up to this many hosts may each send one volume's layout with their reports.
+const MAX_LAYOUT_COPY_COUNT: usize = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// An enclave's memory besides its `MemoryPlan`: code and buffers.
 pub(crate) const MEMBER_OVERHEAD_BYTES: u64 = 4 << 20;
@@ -93,7 +93,7 @@ impl Cluster {
         directory.resolve_deployment_directory()?;
         let layout = match load_layout(&directory)? {
             None if directory.get_deployment_path().exists() => {
-                HostSet::load(&directory, None)?.restore_layout()
+                HostSet::load(&directory, None)?.restore_layout()?
             }
             layout => layout.map(Arc::new),
         };
@@ -153,12 +153,19 @@ impl Cluster {
         if self.get_layout().host_keys == previous.host_keys { status } else { self.collect_status() }
     }
 
-    /// A change from one volume's directory outdates all the others. Every host would then send the layout with its
-    /// report, and ten volumes on 45 hosts make many reports late.
+    /// Like [`Self::get_status`], but a host that had nothing pending in the last status keeps that report. It suits a
+    /// summary at the end of a command, and no decision.
+    pub fn get_cached_status(&self) -> ClusterStatus {
+        let _scope = self.limit_status_scope(&BTreeSet::new());
+        self.get_status()
+    }
+
+    /// Every host would send an outdated directory the layout with its report, and many reports would then be late.
+    /// A change from one volume's directory outdates all the others.
     fn refresh_shared_layout(&self) {
         let layout = self.get_layout();
-        let newer =
-            layout.has_added_volumes().then(|| self.hosts.fetch_newer_layout(&layout, HEADER_TIMEOUT));
+        let is_large = layout.has_added_volumes() || self.deployment().hosts.len() > MAX_LAYOUT_COPY_COUNT;
+        let newer = is_large.then(|| self.hosts.fetch_acceptors_layout(&layout));
         // The files are a cache here, and a read-only directory must not fail `status`.
         newer.flatten().into_iter().for_each(|newer| drop(self.adopt_layout(newer)));
     }

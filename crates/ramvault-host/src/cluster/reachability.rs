@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 
 use super::HostSet;
-use crate::control::{HostClient, HostReport, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts};
+use crate::control::{HostClient, HostReport, Request, generate_random_id, query_hosts, query_hosts_bounded};
 use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure};
 use crate::status::STATUS_TIMEOUT;
 use crate::{HostConfig, Layout};
@@ -93,7 +93,7 @@ impl HostSet {
         targets: Targets,
     ) -> Result<()> {
         let peers = peers.clone();
-        let results = query_hosts(self.create_clients(is_prober), REQUEST_TIMEOUT, move |client| {
+        let results = query_hosts_bounded(self.create_clients(is_prober), move |client| {
             probe_from_host(client, &peers[&client.host.name], &targets)
         });
         let failures: Vec<_> = results.into_iter().filter_map(Result::err).collect();

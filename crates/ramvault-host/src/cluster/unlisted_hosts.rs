@@ -28,15 +28,16 @@ impl Cluster {
         status: &ClusterStatus,
     ) -> Result<()> {
         self.check_standby_hosts(base, status)?;
+        let mut has_placement = false;
         for (index, (old, new)) in base.arrays.iter().zip(&layout.arrays).enumerate() {
             if old.members.iter().zip(&new.members).any(|(old, new)| old.host != new.host)
                 || new.standbys.iter().any(|standby| !old.standbys.contains(standby))
             {
                 self.check_array_hosts(base, layout, status, index)?;
-                status.check_machines()?;
+                has_placement = true;
             }
         }
-        Ok(())
+        if has_placement { status.check_machines() } else { Ok(()) }
     }
 
     pub(super) fn check_standby_hosts(&self, layout: &Layout, status: &ClusterStatus) -> Result<()> {

@@ -106,6 +106,21 @@ fn encode_request_fields(handshake_hash: &[u8], envelope_digest: Digest, request
     [handshake_hash, &envelope_digest.0, requester.as_bytes()].concat()
 }
 
+/// A caller creates it before it connects, because a layout can take longer than the host waits for the handshake.
+pub(super) struct EncodedEnvelope {
+    bytes: Vec<u8>,
+    digest: Digest,
+    /// The host that an `OpenSession` names.
+    session_host: Option<String>,
+}
+
+impl EncodedEnvelope {
+    pub fn new(envelope: &Envelope) -> Result<Self> {
+        let bytes = serde_json::to_vec(envelope)?;
+        Ok(Self { digest: Digest::compute(&bytes), bytes, session_host: envelope.request.get_session_host() })
+    }
+}
+
 /// A channel to a host that has proved its identity.
 pub(super) struct HostConnection {
     channel: ControlChannel,
@@ -141,21 +156,20 @@ impl HostConnection {
     /// Signs the request with a key that has `access`, and returns the channel for its response. `timeout` covers both.
     pub fn send_envelope(
         self,
-        envelope: &Envelope,
+        encoded: &EncodedEnvelope,
         keyring: &Keyring,
         access: Access,
         timeout: Duration,
     ) -> Result<ControlChannel> {
         let Self { mut channel, key_generation, has_controller } = self;
         let mut host_proof = None;
-        if let Request::OpenSession { host_name } = &envelope.request {
+        if let Some(host_name) = &encoded.session_host {
             ensure!(has_controller, "its daemon is of release 0.3.0");
             host_proof = keyring.create_host_proof(channel.handshake_hash(), host_name);
         }
         channel.reset_timeout(timeout);
-        let bytes = serde_json::to_vec(envelope)?;
         let key = keyring.select_key(access)?;
-        let (requester, envelope_digest) = (get_requester(), Digest::compute(&bytes));
+        let (requester, envelope_digest) = (get_requester(), encoded.digest);
         let fields = encode_request_fields(channel.handshake_hash(), envelope_digest, &requester);
         let result = channel.send_json(&CallerHello {
             host_proof,
@@ -166,7 +180,7 @@ impl HostConnection {
             signature: key.sign_bytes(ControlStatement::Request, &fields),
         });
         result
-            .and_then(|()| channel.send_bytes(&bytes))
+            .and_then(|()| channel.send_bytes(&encoded.bytes))
             .map_err(|error| find_refusal(&mut channel, error))?;
         Ok(channel)
     }

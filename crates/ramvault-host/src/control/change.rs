@@ -8,6 +8,7 @@ use ramvault_protocol::{ArrayId, Epoch, RecoverOrder};
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::{CompactPhase, Phase};
+use crate::reservations::LockedAmounts;
 use crate::{Layout, SlotId};
 
 /// How long a claim or an unfinished drain outlasts the command that stopped renewing it.
@@ -26,8 +27,9 @@ pub(crate) enum ChangeRequest {
     /// `()`: ends a failed creation, and stops its initial members.
     ReleaseHost { creation_id: u64 },
     /// `()`: reserves a plan of `bytes` for this host until a layout has it, or fails if other volumes need that
-    /// memory. With 0, the host ends the claim and surveys its machine.
-    ClaimMemory { claim_id: u64, bytes: u64 },
+    /// memory. With 0, the host ends the claim and surveys its machine. With `step`, it does only that part, and
+    /// sends its response. Release 0.3.0 ignores `step`.
+    ClaimMemory { claim_id: u64, bytes: u64, step: Option<ClaimStep> },
     /// `usize`, the number of enclaves that still run: starts or renews a drain, with a margin for each array.
     RenewDrain { margins: BTreeMap<usize, u8> },
     /// `()`: keeps a finished drain until the machine reboots.
@@ -69,6 +71,15 @@ pub(crate) enum ChangeRequest {
     GetInstanceId,
     /// `()`, after which the daemon executes its installed binary.
     Restart,
+}
+
+/// The parts of a memory claim. Between them, one host of each machine reads the amounts for all the others.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum ClaimStep {
+    /// `String`: the boot id of the machine.
+    Publish,
+    /// `LockedAmounts`: those with which the host has checked the claim. Without any, it reads them.
+    Check(Option<LockedAmounts>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -3,6 +3,8 @@
 //! The caller opens with a frame of padding, or with a `ticket` if its last connection was evicted. The host answers
 //! by starting Noise `NN`, and `authentication` then identifies both sides.
 
+mod session;
+
 use std::io::{self, Cursor, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
@@ -13,6 +15,7 @@ use rustix::io::Errno;
 use rustix::net::SendFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+pub(crate) use session::SessionChannel;
 
 use super::ticket::Ticket;
 
@@ -90,7 +93,7 @@ impl DeadlineStream {
     }
 
     fn write_frame(&mut self, body: &[u8]) -> io::Result<()> {
-        self.write_all(&[&(body.len() as u16).to_be_bytes(), body].concat())
+        self.write_all(&encode_frame(body))
     }
 
     fn read_frame(&mut self) -> io::Result<Vec<u8>> {
@@ -130,6 +133,38 @@ impl Write for DeadlineStream {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+fn encode_frame(body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u16).to_be_bytes(), body].concat()
+}
+
+/// An authenticated empty chunk ends a message, so truncation is detected.
+fn iter_chunks(message: &[u8]) -> impl Iterator<Item = &[u8]> {
+    message.chunks(MAX_CHUNK_BYTES).chain([&[][..]])
+}
+
+fn encrypt_chunk(session: &mut snow::TransportState, chunk: &[u8]) -> Result<Vec<u8>, ChannelError> {
+    let mut body = vec![0; chunk.len() + MAX_FRAME_BYTES - MAX_CHUNK_BYTES];
+    let length = session.write_message(chunk, &mut body)?;
+    body.truncate(length);
+    Ok(body)
+}
+
+fn decrypt_chunk(session: &mut snow::TransportState, body: &[u8]) -> Result<Vec<u8>, ChannelError> {
+    let mut chunk = vec![0; body.len()];
+    let length = session.read_message(body, &mut chunk)?;
+    chunk.truncate(length);
+    Ok(chunk)
+}
+
+/// Returns whether `message` is complete.
+fn append_chunk(message: &mut Vec<u8>, chunk: &[u8], max_bytes: usize) -> Result<bool, ChannelError> {
+    if message.len() + chunk.len() > max_bytes {
+        return Err(ChannelError::TooLarge { max_bytes });
+    }
+    message.extend_from_slice(chunk);
+    Ok(chunk.is_empty())
 }
 
 /// Returns the payload of a handshake message.
@@ -200,9 +235,8 @@ impl ControlChannel {
         self.stream.deadline = Instant::now() + timeout;
     }
 
-    /// Sends `bytes` in chunks. An authenticated empty chunk ends a message, so truncation is detected.
     pub fn send_bytes(&mut self, bytes: &[u8]) -> Result<(), ChannelError> {
-        bytes.chunks(MAX_CHUNK_BYTES).chain([&[][..]]).try_for_each(|chunk| self.send_chunk(chunk))
+        iter_chunks(bytes).try_for_each(|chunk| self.send_chunk(chunk))
     }
 
     /// Like [`Self::send_bytes`], in constant memory.
@@ -218,9 +252,7 @@ impl ControlChannel {
     }
 
     fn send_chunk(&mut self, chunk: &[u8]) -> Result<(), ChannelError> {
-        let mut frame = vec![0; chunk.len() + MAX_FRAME_BYTES - MAX_CHUNK_BYTES];
-        let length = self.session.write_message(chunk, &mut frame)?;
-        Ok(self.stream.write_frame(&frame[..length])?)
+        Ok(self.stream.write_frame(&encrypt_chunk(&mut self.session, chunk)?)?)
     }
 
     /// Lets `consume` read the next message in constant memory, and discards what it leaves, so that the sender
@@ -240,22 +272,12 @@ impl ControlChannel {
     }
 
     fn receive_chunk(&mut self) -> Result<Vec<u8>, ChannelError> {
-        let frame = self.stream.read_frame()?;
-        let mut chunk = vec![0; frame.len()];
-        let length = self.session.read_message(&frame, &mut chunk)?;
-        chunk.truncate(length);
-        Ok(chunk)
+        decrypt_chunk(&mut self.session, &self.stream.read_frame()?)
     }
 
     pub(super) fn receive_bytes_up_to(&mut self, max_bytes: usize) -> Result<Vec<u8>, ChannelError> {
-        let (mut message, mut chunk) = (Vec::new(), self.receive_chunk()?);
-        while !chunk.is_empty() {
-            if message.len() + chunk.len() > max_bytes {
-                return Err(ChannelError::TooLarge { max_bytes });
-            }
-            message.append(&mut chunk);
-            chunk = self.receive_chunk()?;
-        }
+        let mut message = Vec::new();
+        while !append_chunk(&mut message, &self.receive_chunk()?, max_bytes)? {}
         Ok(message)
     }
 

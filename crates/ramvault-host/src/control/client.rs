@@ -1,18 +1,20 @@
 //! Sends requests to hosts.
 
+use std::collections::BTreeMap;
 use std::io::{Read, Seek};
 use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use ramvault_channel::Measurement;
 use ramvault_protocol::ArrayId;
 use serde::de::DeserializeOwned;
 
-use super::authentication::{CLOSE_KINDS, HostConnection, convert_refusal, find_refusal};
+use super::authentication::{CLOSE_KINDS, EncodedEnvelope, HostConnection, convert_refusal, find_refusal};
 use super::{ChannelError, ControlChannel, Envelope, HANDSHAKE_TIMEOUT, Keyring, REQUEST_TIMEOUT, Request};
 use crate::{ClusterDirectory, HostConfig};
 
@@ -21,6 +23,8 @@ use crate::{ClusterDirectory, HostConfig};
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(100);
 /// A flood evicts a connection with a ticket only before the host has read that ticket.
 const MAX_TICKET_COUNT: usize = 4;
+/// Enough to fill the caller's link and its CPUs.
+const MAX_CONCURRENT_REQUESTS: usize = 64;
 
 #[derive(Clone)]
 pub(crate) struct HostClient {
@@ -74,6 +78,7 @@ impl HostClient {
             request,
         };
         let mut exchange = || -> Result<T> {
+            let envelope = EncodedEnvelope::new(&envelope)?;
             let (addresses, mut ticket_count) = (self.host.resolve_public_addresses()?, 0);
             loop {
                 let connection = self.connect_to_any(addresses.clone(), ticket_count > 0)?;
@@ -154,21 +159,103 @@ pub(crate) fn query_hosts<T: Send + 'static>(
     timeout: Duration,
     task: impl Fn(&HostClient) -> Result<T> + Send + Sync + 'static,
 ) -> Vec<Result<T>> {
-    let deadline = Instant::now() + timeout;
+    run_queries(clients, usize::MAX, timeout, task)
+}
+
+/// Like [`query_hosts`], for requests that are large or make a host work. At most `MAX_CONCURRENT_REQUESTS` run at
+/// once, and each has `REQUEST_TIMEOUT`, so that neither the caller's memory nor a request's duration grows with the
+/// number of hosts.
+pub(crate) fn query_hosts_bounded<T: Send + 'static>(
+    clients: Vec<HostClient>,
+    task: impl Fn(&HostClient) -> Result<T> + Send + Sync + 'static,
+) -> Vec<Result<T>> {
+    run_queries(clients, MAX_CONCURRENT_REQUESTS, REQUEST_TIMEOUT, task)
+}
+
+fn run_queries<T: Send + 'static>(
+    clients: Vec<HostClient>,
+    max_concurrency: usize,
+    timeout: Duration,
+    task: impl Fn(&HostClient) -> Result<T> + Send + Sync + 'static,
+) -> Vec<Result<T>> {
     let create_timeout_error =
         |client: &HostClient| Err(ChannelError::Timeout).context(client.describe_host());
     let mut results: Vec<Result<T>> = clients.iter().map(create_timeout_error).collect();
     let (task, (sender, receiver)) = (Arc::new(task), channel());
-    for (index, client) in clients.into_iter().enumerate() {
-        let (task, sender, description) = (task.clone(), sender.clone(), client.describe_host());
-        if let Err(error) = thread::Builder::new().spawn(move || sender.send((index, task(&client))).ok()) {
-            results[index] = Err(error).context("cannot start a thread").context(description);
+    // By the index of each running task. A later index has a later deadline.
+    let (mut deadlines, mut waiting) = (BTreeMap::new(), clients.into_iter().enumerate());
+    loop {
+        while deadlines.len() < max_concurrency
+            && let Some((index, client)) = waiting.next()
+        {
+            let (task, sender, description) = (task.clone(), sender.clone(), client.describe_host());
+            let run_task = move || {
+                let result = catch_unwind(AssertUnwindSafe(|| task(&client)));
+                sender.send((index, result.unwrap_or_else(|_| Err(anyhow!("a request panicked"))))).ok();
+            };
+            match thread::Builder::new().spawn(run_task) {
+                Ok(_) => _ = deadlines.insert(index, Instant::now() + timeout),
+                Err(error) => {
+                    results[index] = Err(error).context("cannot start a thread").context(description)
+                }
+            }
+        }
+        let Some(deadline) = deadlines.values().next() else { return results };
+        match receiver.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+            Ok((index, result)) => {
+                deadlines.remove(&index);
+                results[index] = result;
+            }
+            Err(_) => _ = deadlines.pop_first(),
         }
     }
-    drop(sender);
-    while let Ok((index, result)) = receiver.recv_timeout(deadline.saturating_duration_since(Instant::now()))
-    {
-        results[index] = result;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use super::*;
+    use crate::{Deployment, KeyKind};
+
+    /// Each has its index as its name.
+    fn create_clients(count: usize) -> Vec<HostClient> {
+        let (root, address) = (tempfile::tempdir().unwrap(), "127.0.0.1:1".parse().unwrap());
+        let directory = ClusterDirectory::new(root.path());
+        KeyKind::ALL.iter().for_each(|&kind| assert!(directory.generate_key(kind).unwrap()));
+        let keyring = Keyring::load_for_operator(&directory).unwrap();
+        let host = Deployment::new_local(address, address).hosts.remove(0);
+        let create_client = |index: usize| HostClient {
+            host: HostConfig { name: index.to_string(), ..host.clone() },
+            keyring: keyring.clone(),
+            volume_id: None,
+        };
+        (0..count).map(create_client).collect()
     }
-    results
+
+    #[test]
+    fn queries_run_at_the_concurrency_limit_and_keep_their_order() {
+        let (barrier, running_count) = (Barrier::new(4), AtomicUsize::new(0));
+        let results = run_queries(create_clients(12), 4, REQUEST_TIMEOUT, move |client| {
+            let other_count = running_count.fetch_add(1, Ordering::SeqCst);
+            barrier.wait();
+            running_count.fetch_sub(1, Ordering::SeqCst);
+            Ok((client.host.name.parse::<usize>()?, other_count < 4))
+        });
+        let expected = Vec::from_iter((0..12).map(|index| (index, true)));
+        assert_eq!(results.into_iter().collect::<Result<Vec<_>>>().unwrap(), expected);
+    }
+
+    #[test]
+    fn a_query_has_its_whole_timeout_after_an_earlier_one_has_used_its_own() {
+        let results = run_queries(create_clients(2), 1, Duration::from_secs(2), |client| {
+            if client.host.name == "0" {
+                thread::sleep(REQUEST_TIMEOUT);
+            }
+            Ok(())
+        });
+        assert!(matches!(results[0].as_ref().unwrap_err().downcast_ref(), Some(ChannelError::Timeout)));
+        assert!(results[1].is_ok());
+    }
 }

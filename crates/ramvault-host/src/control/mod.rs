@@ -17,9 +17,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use authentication::{Admission, Caller, accept_request, get_requester};
-pub(crate) use change::{ChangeRequest, DrainedHost, LEASE_DURATION, generate_random_id};
-pub(crate) use channel::{ChannelError, ControlChannel};
-pub(crate) use client::{HostClient, query_hosts};
+pub(crate) use change::{ChangeRequest, ClaimStep, DrainedHost, LEASE_DURATION, generate_random_id};
+pub(crate) use channel::{ChannelError, ControlChannel, SessionChannel};
+pub(crate) use client::{HostClient, query_hosts, query_hosts_bounded};
 pub(crate) use key_chain::{Digest, KeyChain, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey};
 pub use keyring::ValueSignature;
 pub(crate) use keyring::{Claim, HostKeys, HostProof, Keyring};
@@ -34,6 +34,8 @@ use crate::{Layout, SlotId, SlotStatus};
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Covers the slowest requests: an upload, or starting or stopping a thousand processes.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// Fits the name of any request, with its JSON delimiters.
+const MAX_NAME_BYTES: usize = 64;
 
 /// A host refuses a request that is meant for another host or another volume.
 #[derive(Serialize, Deserialize)]
@@ -163,17 +165,19 @@ impl Request {
         )
     }
 
+    pub fn get_session_host(&self) -> Option<String> {
+        if let Self::OpenSession { host_name } = self { Some(host_name.clone()) } else { None }
+    }
+
     /// Returns the name of the variant.
     pub fn get_name(&self) -> String {
-        let value = match self {
-            Self::Change(request) => serde_json::to_value(request),
-            _ => serde_json::to_value(self),
+        // The name is the first string of the JSON, and the full buffer stops the serializer before any layout.
+        let mut prefix = [0; MAX_NAME_BYTES];
+        let _ = match self {
+            Self::Change(request) => serde_json::to_writer(&mut prefix[..], request),
+            _ => serde_json::to_writer(&mut prefix[..], self),
         };
-        match value {
-            Ok(serde_json::Value::String(name)) => name,
-            Ok(serde_json::Value::Object(fields)) => fields.keys().map(String::as_str).collect(),
-            _ => String::new(),
-        }
+        String::from_utf8_lossy(&prefix).split('"').nth(1).unwrap_or_default().to_owned()
     }
 }
 

@@ -154,6 +154,7 @@ fn the_status_key_and_a_hosts_keys_read_but_change_nothing() {
             supports_volumes: true,
             request: Request::EraseVolume,
         };
+        let envelope = super::authentication::EncodedEnvelope::new(&envelope).unwrap();
         let _channel = connection.send_envelope(&envelope, keyring, Access::Read, TIMEOUT).unwrap();
         let result = server.join().unwrap();
         assert!(matches!(result, Err(ChannelError::Unauthorized { reason: "the key is read-only", .. })));
@@ -428,4 +429,12 @@ fn a_host_cannot_report_in_the_name_of_another() {
     open_session(&fixture.host, "listed").unwrap();
     open_session(&other, "other").unwrap();
     assert!(format!("{:#}", open_session(&other, "listed").unwrap_err()).contains("lists another key"));
+}
+
+#[test]
+fn a_request_has_the_name_of_its_variant() {
+    let layout = Arc::new(crate::layout::create_volume_generations()[0].clone());
+    assert_eq!(Request::ApplyLayout { layout, creation_id: None }.get_name(), "ApplyLayout");
+    assert_eq!(Request::EraseVolume.get_name(), "EraseVolume");
+    assert_eq!(Request::Change(super::ChangeRequest::GetInstanceId).get_name(), "GetInstanceId");
 }

@@ -30,7 +30,7 @@ pub(super) fn recover_builds(service: &Service, directory: &ClusterDirectory) ->
 fn fetch_build(service: &Service, directory: &ClusterDirectory, measurement: Measurement) -> Result<()> {
     let mut result =
         find_enclave_binary().and_then(|path| directory.copy_executable(&File::open(path)?, measurement));
-    for peer in service.create_peer_clients() {
+    for peer in service.create_peer_clients(|_| true) {
         // Another source cannot help while the disk refuses the build.
         if result.as_ref().is_err_and(|error| !error.is::<StoreError>()) {
             result = peer.download_build(measurement, directory);

@@ -19,7 +19,6 @@ use listen_address::{choose_listen_address, save_listen_ip};
 use listener::accept_connections;
 use lock::HostLock;
 pub use metrics_server::MetricsServer;
-use ramvault_control::CONTROLLER_COUNT;
 use service::Service;
 
 use crate::control::Keyring;
@@ -125,12 +124,11 @@ impl Host {
                 set_nice_offset(STATUS_NICE_OFFSET);
                 run_rounds(is_stopping, || service.run_report_round());
             })?;
-            for index in 0..CONTROLLER_COUNT {
-                host.spawn_task("session", move |service, is_stopping| {
-                    set_nice_offset(STATUS_NICE_OFFSET);
-                    service.run_sessions(index, is_stopping);
-                })?;
-            }
+            let runtime = host.service.create_session_runtime()?;
+            host.spawn_task("sessions", move |service, _| {
+                set_nice_offset(STATUS_NICE_OFFSET);
+                service.run_sessions(&runtime);
+            })?;
         }
         let directory = directory.clone();
         host.spawn_periodic_task("builds", BUILD_CHECK_INTERVAL, move |service| {
@@ -193,6 +191,7 @@ fn run_rounds(is_stopping: &AtomicBool, run_round: impl Fn() -> Instant) {
 impl Drop for Host {
     fn drop(&mut self) {
         self.is_stopping.store(true, Ordering::Relaxed);
+        self.service.stop_sessions();
         self.listeners.iter().for_each(|listener| shut_down_listener(listener));
         for thread in self.threads.drain(..) {
             thread.thread().unpark();

@@ -33,8 +33,8 @@ use serde_json::{Value, to_value};
 use crate::agreement::Acceptor;
 use crate::builds::StagedExecutable;
 use crate::control::{
-    Access, Admission, Caller, ChangeRequest, ChannelError, Envelope, HostKeys, Keyring, LayoutHeader,
-    REQUEST_TIMEOUT, Request, accept_request, generate_random_id,
+    Access, Admission, Caller, ChangeRequest, ChannelError, ClaimStep, Envelope, HostKeys, Keyring,
+    LayoutHeader, REQUEST_TIMEOUT, Request, accept_request, generate_random_id,
 };
 use crate::files::{load_json, remove_path};
 use crate::layout::LayoutChange;
@@ -173,10 +173,7 @@ impl Service {
             Request::EraseVolume | Request::Change(ChangeRequest::EraseArrays { max_epoch: None, .. })
         );
         let is_restart = matches!(envelope.request, Request::Change(ChangeRequest::Restart));
-        let session_host = match &envelope.request {
-            Request::OpenSession { host_name } => Some(host_name.clone()),
-            _ => None,
-        };
+        let session_host = envelope.request.get_session_host();
         let result = self
             .handle_request(&caller, envelope, upload, &mut download)
             .map_err(|error| format!("{error:#}"));
@@ -185,7 +182,8 @@ impl Service {
         }
         let sent = channel.send_json(&result);
         if let Some(host_name) = session_host.filter(|_| result.is_ok() && sent.is_ok()) {
-            return Ok(self.sessions.accept_session(host_name, channel)?);
+            self.sessions.accept_session(host_name, channel);
+            return Ok(());
         }
         if is_erasure && result.is_ok() && self.deployment.local {
             self.exit_request.set(()).ok();
@@ -331,9 +329,19 @@ impl Service {
                 self.claim_host(creation_id, base_generation)?
             }
             ChangeRequest::ReleaseHost { creation_id } => self.release_host(creation_id),
-            ChangeRequest::ClaimMemory { claim_id, bytes } => {
-                self.claim_memory(volume_id, claim_id, bytes)?
-            }
+            ChangeRequest::ClaimMemory { claim_id, bytes, step } => match step {
+                Some(ClaimStep::Publish) => {
+                    self.publish_memory_claim(volume_id, claim_id, bytes)?;
+                    return Ok(self.boot_id.clone().into());
+                }
+                Some(ClaimStep::Check(amounts)) => {
+                    return Ok(to_value(self.check_memory_claim(volume_id, claim_id, bytes, amounts)?)?);
+                }
+                None => {
+                    self.publish_memory_claim(volume_id, claim_id, bytes)?;
+                    self.check_memory_claim(volume_id, claim_id, bytes, None)?;
+                }
+            },
             ChangeRequest::ReserveStandbys { count } => {
                 return Ok(to_value(self.supervisor.reserve_standbys(count))?);
             }

@@ -13,6 +13,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use rustix::fs::{MemfdFlags, memfd_create};
+use serde::{Deserialize, Serialize};
 
 const DIRECTORY_MAGIC: u64 = 0x5254;
 const AMOUNT_MAGIC: u64 = 0x5256;
@@ -111,6 +112,22 @@ impl ReservationLocks {
     }
 }
 
+/// The reservations of a whole machine, which are the same for all of its hosts.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct LockedAmounts {
+    /// By volume tag.
+    pub(super) volume_bytes: BTreeMap<u64, u64>,
+    /// The hosts of any volume that have a reservation.
+    pub host_count: u32,
+}
+
+impl LockedAmounts {
+    /// Blocks every file lock of the machine meanwhile, for a time that grows with the square of their number.
+    pub fn read() -> Self {
+        LockListing::read().unwrap_or_default().sum_amounts()
+    }
+}
+
 /// The text of `/proc/locks`.
 #[derive(Default)]
 pub(super) struct LockListing(String);
@@ -131,19 +148,19 @@ impl LockListing {
         })
     }
 
-    /// Returns the bytes by volume tag. For each host, its daemon's amount replaces those that its enclaves hold.
-    pub fn sum_amounts(&self) -> BTreeMap<u64, u64> {
+    /// For each host, its daemon's amount replaces those that its enclaves hold.
+    pub fn sum_amounts(&self) -> LockedAmounts {
         let mut hosts = BTreeMap::<u64, (bool, u64)>::new();
         for (tags, bytes) in self.iter_locks(AMOUNT_MAGIC) {
             let amount = hosts.entry(tags >> 1).or_default();
             *amount = (tags & 1 == 1, bytes).max(*amount);
         }
-        let mut volumes = BTreeMap::<u64, u64>::new();
+        let (mut volume_bytes, host_count) = (BTreeMap::<u64, u64>::new(), hosts.len() as u32);
         for (tags, (_, bytes)) in hosts {
-            let total_bytes = volumes.entry(tags >> HOST_TAG_BITS).or_default();
+            let total_bytes = volume_bytes.entry(tags >> HOST_TAG_BITS).or_default();
             *total_bytes = total_bytes.saturating_add(bytes);
         }
-        volumes
+        LockedAmounts { volume_bytes, host_count }
     }
 
     /// Returns the volume tags by directory tag.
@@ -166,7 +183,7 @@ mod tests {
         let (volume_tag, directory_tag) = (compute_volume_tag(&volume), compute_directory_tag(0, &volume));
         // Other tests' locks can make a listing skip these.
         let read_listing = || LockListing([(); 8].map(|()| LockListing::read().unwrap().0).concat());
-        let read_amount = || read_listing().sum_amounts().get(&volume_tag).copied();
+        let read_amount = || read_listing().sum_amounts().volume_bytes.get(&volume_tag).copied();
         let create_locks = |name| ReservationLocks::new(directory_tag, name).unwrap();
         let [first, second] = ["h0", "h1"].map(create_locks);
         first.publish_amount("claim", 9000).unwrap();
@@ -192,6 +209,6 @@ mod tests {
             "1: POSIX  ADVISORY  WRITE 7 00:01:9 {offset} {offset}\n2: OFDLCK ADVISORY  READ -1 00:01:9 100 200\n\
              3: OFDLCK ADVISORY  READ -1 00:01:9 {offset} EOF\n"
         );
-        assert_eq!(LockListing(listing).sum_amounts(), BTreeMap::new());
+        assert_eq!(LockListing(listing).sum_amounts().volume_bytes, BTreeMap::new());
     }
 }

@@ -94,6 +94,14 @@ impl SlotHosts {
         self
     }
 
+    /// Returns the slots that `host` has with any presence but `Unknown`.
+    pub(crate) fn iter_known_slots(&self, host: &str) -> impl Iterator<Item = u8> {
+        let is_known = move |hosts: &BTreeMap<String, Presence>| {
+            hosts.get(host).is_some_and(|&presence| presence != Presence::Unknown)
+        };
+        self.0.iter().filter(move |(_, hosts)| is_known(hosts)).map(|(&slot, _)| slot)
+    }
+
     /// Returns the slots that vote or may vote on a host that `is_selected` accepts.
     pub fn list_slots(&self, is_selected: impl Fn(&str) -> bool) -> Vec<u8> {
         let selected = self.0.iter().filter(|(_, hosts)| hosts.keys().any(|host| is_selected(host)));

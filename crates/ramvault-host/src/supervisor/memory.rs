@@ -9,7 +9,9 @@ use ramvault_protocol::MemoryPlan;
 use super::Supervisor;
 use super::slot::SlotState;
 use super::table::SlotTable;
-use crate::reservations::{Reservation, ReservationLocks, compute_volume_tag, survey_reservations};
+use crate::reservations::{
+    LockedAmounts, Reservation, ReservationLocks, compute_volume_tag, survey_reservations,
+};
 use crate::system::{get_anonymous_bytes, subtract_host_reserve};
 
 /// The id of the volume, and that of the claim under which it was created.
@@ -19,7 +21,7 @@ const MAX_OWN_VOLUME_COUNT: usize = 2;
 #[derive(Default)]
 pub(super) struct MemorySurvey {
     start_time: Option<Instant>,
-    duration: Duration,
+    locked_amounts: LockedAmounts,
     reservations: Vec<Reservation>,
     own_volumes: VecDeque<u64>,
 }
@@ -116,22 +118,25 @@ impl Supervisor {
         volumes.truncate(MAX_OWN_VOLUME_COUNT);
     }
 
-    /// Surveys the machine, unless the last survey started less than `max_age` ago.
-    pub(crate) fn survey_memory(&self, max_age: Duration) {
+    /// Surveys the machine, unless the last survey started less than `max_age` ago. `locked_amounts` are those that
+    /// another host of the machine has just read.
+    pub(crate) fn survey_memory(&self, max_age: Duration, locked_amounts: Option<LockedAmounts>) {
         if self.memory_survey.read().start_time.is_some_and(|time| time.elapsed() < max_age) {
             return;
         }
         let start_time = Instant::now();
         let own_pids = self.shared.monitor.list_enclaves().iter().map(|enclave| enclave.pid()).collect();
-        let reservations = survey_reservations(&self.directory, &own_pids);
+        let locked_amounts = locked_amounts.unwrap_or_else(LockedAmounts::read);
+        let reservations = survey_reservations(&self.directory, &own_pids, &locked_amounts);
         let mut survey = self.memory_survey.write();
         if survey.start_time < Some(start_time) {
             (survey.start_time, survey.reservations) = (Some(start_time), reservations);
-            survey.duration = start_time.elapsed();
+            survey.locked_amounts = locked_amounts;
         }
     }
 
-    pub(crate) fn get_survey_duration(&self) -> Duration {
-        self.memory_survey.read().duration
+    /// Returns those of the last survey.
+    pub(crate) fn get_locked_amounts(&self) -> LockedAmounts {
+        self.memory_survey.read().locked_amounts.clone()
     }
 }

@@ -1,12 +1,13 @@
 //! Remembers which other hosts are drained, so that a drain outlasts every file on the drained machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::Service;
+use super::synchronization::MAX_SAMPLE_SIZE;
 use crate::control::{DrainedHost, HostClient, HostReport, Request, query_hosts};
 use crate::files::{load_json, remove_path, save_json_with_checksum};
 use crate::status::STATUS_TIMEOUT;
@@ -73,9 +74,7 @@ impl Service {
         if boot_ids.is_empty() {
             return;
         }
-        let mut clients = self.create_peer_clients();
-        clients.retain(|client| boot_ids.contains_key(&client.host.name));
-        let mut reports = collect_reports(clients);
+        let mut reports = collect_reports(self.create_peer_clients(|name| boot_ids.contains_key(name)));
         // A host without a layout has not asked about its drain yet.
         reports.retain(|_, report| report.layout_generation.is_some() && !report.is_drained);
         let mut peers = self.drained_peers.lock();
@@ -89,8 +88,11 @@ impl Service {
     }
 
     /// Returns whether this host was drained in the boot `boot_id`, or `None` if too few hosts answer to tell.
+    /// It asks the hosts of the first array, of which a quorum has recorded any drain, and a sample of the others.
     pub(super) fn query_own_drain(&self, layout: &Layout, boot_id: &str) -> Option<bool> {
-        let mut clients = self.create_peer_clients();
+        let quorum_hosts = BTreeSet::from_iter(layout.get_first_array().1.iter_hosts());
+        let (mut clients, _) = self
+            .sample_peer_clients(quorum_hosts.len() + MAX_SAMPLE_SIZE, |name| quorum_hosts.contains(name));
         clients.iter_mut().for_each(|client| client.volume_id = Some(layout.volume_id));
         let reports = collect_reports(clients);
         let has_record =

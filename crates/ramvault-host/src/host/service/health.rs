@@ -180,7 +180,7 @@ impl Service {
             ports.len()
         );
         // The status key permits this request, so only `hosts.toml` may choose the destination.
-        let peer = self.create_peer_clients().into_iter().find(|client| client.host.name == peer_name);
+        let peer = self.create_peer_clients(|name| name == peer_name).pop();
         let peer = peer.with_context(|| format!("hosts.toml lists no peer {peer_name:?}"))?.host;
         ensure!(
             peer.get_port_range().is_none_or(|range| ports.iter().all(|port| range.contains(port))),
@@ -229,9 +229,8 @@ impl Service {
     pub fn get_cluster_status(&self, layout: &Arc<Layout>) -> ClusterStatus {
         let peer_names: BTreeSet<_> =
             self.iter_own_arrays(layout).flat_map(ArrayLayout::iter_hosts).collect();
-        let peers = self.create_peer_clients().into_iter();
         let sources = StatusSources {
-            clients: peers.filter(|client| peer_names.contains(client.host.name.as_str())).collect(),
+            clients: self.create_peer_clients(|name| peer_names.contains(name)),
             own_host: Some(self),
             reports: Default::default(),
             layout: layout.clone(),

@@ -9,7 +9,7 @@ use ramvault_control::Report;
 use super::Service;
 use super::synchronization::PEER_TIMEOUT;
 use crate::Layout;
-use crate::control::{Request, generate_random_id, query_hosts};
+use crate::control::{Request, query_hosts};
 use crate::layout::{download_change, download_layouts, query_headers};
 
 pub(super) struct LayoutAnswers {
@@ -29,12 +29,10 @@ impl Service {
         sample_size: usize,
         timeout: Duration,
     ) -> LayoutAnswers {
-        let (mut clients, now) = (self.create_peer_clients(), self.sessions.get_time());
+        let now = self.sessions.get_time();
         let source = self.read_agent(|agent| agent.find_newer_plan_source(now).map(str::to_owned));
-        clients
-            .sort_by_cached_key(|client| (Some(&client.host.name) != source.as_ref(), generate_random_id()));
-        let peer_count = clients.len();
-        clients.truncate(sample_size);
+        let (mut clients, peer_count) =
+            self.sample_peer_clients(sample_size, |name| Some(name) == source.as_deref());
         clients.iter_mut().for_each(|client| client.volume_id = current.map(|layout| layout.volume_id));
         let asked_count = clients.len();
         let answers = query_headers(clients, current.map_or(0, |layout| layout.generation), timeout);
@@ -61,8 +59,8 @@ impl Service {
     /// Returns whether most slots of the first array belong to, or vote on, hosts that report the volume of `layout`.
     /// A host that missed `down` still reports its volume, but has a minority of the slots.
     fn is_volume_served(&self, layout: &Layout, timeout: Duration) -> bool {
-        let (array, mut clients) = (layout.get_first_array().1, self.create_peer_clients());
-        clients.retain(|client| array.iter_hosts().any(|host| host == client.host.name));
+        let array = layout.get_first_array().1;
+        let mut clients = self.create_peer_clients(|name| array.iter_hosts().any(|host| host == name));
         clients.iter_mut().for_each(|client| client.volume_id = Some(layout.volume_id));
         let reporters = query_headers(clients, 0, timeout).into_iter().filter(|(_, header)| header.is_some());
         let reporters = Vec::from_iter(reporters.map(|(client, _)| client));

@@ -90,9 +90,7 @@ impl Service {
 
     /// Includes this host's.
     fn collect_activity_reports(&self, is_selected: impl Fn(&str) -> bool) -> Reports {
-        let mut clients = self.create_peer_clients();
-        clients.retain(|client| is_selected(&client.host.name));
-        let results = query_hosts(clients, PEER_TIMEOUT, |client| {
+        let results = query_hosts(self.create_peer_clients(is_selected), PEER_TIMEOUT, |client| {
             Ok((client.host.name.clone(), client.send_request(Request::GetHeartbeat)?))
         });
         Reports(
@@ -106,7 +104,7 @@ impl Service {
 
     /// Returns a new status of each slot of each host that answers.
     fn collect_member_statuses(&self) -> Vec<SlotStatus> {
-        let results = query_hosts(self.create_peer_clients(), STATUS_TIMEOUT, |client| {
+        let results = query_hosts(self.create_peer_clients(|_| true), STATUS_TIMEOUT, |client| {
             client.send_request::<HostReport>(Request::GetStatus { known_generation: u64::MAX })
         });
         results

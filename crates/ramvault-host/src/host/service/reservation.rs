@@ -14,7 +14,7 @@ use ramvault_protocol::{ArrayId, Lease, VolumeId};
 
 use super::Service;
 use crate::Layout;
-use crate::reservations::{Occupant, create_reservation_name};
+use crate::reservations::{LockedAmounts, Occupant, create_reservation_name};
 use crate::supervisor::SocketNames;
 use crate::system::subtract_host_reserve;
 
@@ -23,14 +23,17 @@ const CLAIM_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_CLAIM_COUNT: usize = 64;
 /// Reports and successors go by the last survey. A claim always gets a new one.
 const SURVEY_INTERVALS: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(600));
-/// Within those bounds, the interval is this multiple of a survey's duration. Reading `/proc/locks` blocks every file
-/// lock of the machine, and takes seconds if that has hundreds of daemons.
-const SURVEY_PAUSE_FACTOR: u32 = 100;
+/// Within those bounds, the interval is this much for each host of the machine, so that their total rate is constant.
+const SURVEY_INTERVAL_PER_HOST: Duration = Duration::from_secs(1);
 /// The steps of an upgrade share a survey for this long.
 const SURVEY_REUSE_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct MemoryReservation(Mutex<State>);
+pub(super) struct MemoryReservation {
+    state: Mutex<State>,
+    /// Keeps another command's older amounts from replacing a claim's survey before its check.
+    check_lock: Mutex<()>,
+}
 
 #[derive(Default)]
 struct State {
@@ -72,7 +75,7 @@ impl Service {
     }
 
     fn change_reservation(&self, change: impl FnOnce(&mut State)) {
-        let mut state = self.reservation.0.lock();
+        let mut state = self.reservation.state.lock();
         change(&mut state);
         self.publish_reservation(&mut state).unwrap_or_else(|error| tracing::warn!("{error:#}"));
     }
@@ -94,8 +97,12 @@ impl Service {
 
     pub(super) fn refresh_reservations(&self) {
         self.change_reservation(|_| ());
-        let interval = self.supervisor.get_survey_duration() * SURVEY_PAUSE_FACTOR;
-        self.supervisor.survey_memory(interval.clamp(SURVEY_INTERVALS.0, SURVEY_INTERVALS.1));
+        let interval =
+            SURVEY_INTERVAL_PER_HOST.saturating_mul(self.supervisor.get_locked_amounts().host_count);
+        // A command makes all hosts survey at once. Each daemon has its own factor, from 0.5 to 1.
+        let factor = 1.0 - self.instance_id as f64 / u64::MAX as f64 / 2.0;
+        self.supervisor
+            .survey_memory(interval.min(SURVEY_INTERVALS.1).mul_f64(factor).max(SURVEY_INTERVALS.0), None);
     }
 
     /// Call it when a drain is held, and before its end starts an enclave.
@@ -105,7 +112,7 @@ impl Service {
 
     pub(super) fn list_other_occupants(&self) -> Result<BTreeSet<Occupant>> {
         let (locks, volume) =
-            (self.supervisor.get_reservation_locks(), self.reservation.0.lock().volume.clone());
+            (self.supervisor.get_reservation_locks(), self.reservation.state.lock().volume.clone());
         let tags = locks.list_other_occupants(&self.boot_id, &volume).context("cannot read /proc/locks")?;
         let enclaves =
             SocketNames::new_for_adoption(&self.directory, &self.config.name)?.list_other_enclaves()?;
@@ -120,26 +127,45 @@ impl Service {
         self.change_reservation(|state| state.claims.retain(|id, _| *id != claim_id));
     }
 
-    /// Raises this host's plan to `bytes`, unless other volumes have reserved that memory.
-    pub(super) fn claim_memory(&self, volume_id: Option<ArrayId>, claim_id: u64, bytes: u64) -> Result<()> {
+    /// Raises this host's plan to `bytes`, or ends the claim if that is 0.
+    pub(super) fn publish_memory_claim(
+        &self,
+        volume_id: Option<ArrayId>,
+        claim_id: u64,
+        bytes: u64,
+    ) -> Result<()> {
         if bytes == 0 {
             self.release_memory_claim(claim_id);
-            self.supervisor.survey_memory(volume_id.map_or(Duration::ZERO, |_| SURVEY_REUSE_TIME));
             return Ok(());
         }
-        let mut state = self.reservation.0.lock();
+        let mut state = self.reservation.state.lock();
         ensure!(state.claims.len() < MAX_CLAIM_COUNT, "{MAX_CLAIM_COUNT} commands have claimed memory");
         self.set_volume(&mut state, volume_id.map_or(format!("{claim_id:x}"), |id| VolumeId(id).to_string()));
         state.claims.insert(claim_id, (Lease::new(Instant::now(), CLAIM_LIFETIME), bytes));
         let result = self.publish_reservation(&mut state);
         drop(state);
-        result
-            .and_then(|()| self.check_planned_bytes(bytes))
-            .inspect_err(|_| self.release_memory_claim(claim_id))
+        result.inspect_err(|_| self.release_memory_claim(claim_id))
+    }
+
+    /// Ends the claim and fails if other volumes have reserved its memory. `locked_amounts` must have been read after
+    /// the claim was published.
+    pub(super) fn check_memory_claim(
+        &self,
+        volume_id: Option<ArrayId>,
+        claim_id: u64,
+        bytes: u64,
+        locked_amounts: Option<LockedAmounts>,
+    ) -> Result<LockedAmounts> {
+        let _guard = self.reservation.check_lock.lock();
+        let max_age = if bytes == 0 && volume_id.is_some() { SURVEY_REUSE_TIME } else { Duration::ZERO };
+        self.supervisor.survey_memory(max_age, locked_amounts);
+        if bytes > 0 {
+            self.check_planned_bytes(bytes).inspect_err(|_| self.release_memory_claim(claim_id))?;
+        }
+        Ok(self.supervisor.get_locked_amounts())
     }
 
     fn check_planned_bytes(&self, bytes: u64) -> Result<()> {
-        self.supervisor.survey_memory(Duration::ZERO);
         let (capacity_bytes, reserved_bytes) = self.supervisor.measure_memory_capacity();
         let usable_bytes = subtract_host_reserve(capacity_bytes);
         // Placement has checked the rest, and may have filled a capacity that varies by itself.

@@ -1,10 +1,10 @@
 //! The lasting connections between each host and the controllers, and this host's own [`Controller`].
 //!
 //! Once per round a host sends its report, or `None` if that is unchanged, and gets its orders in reply.
+//! One thread serves all sessions of a daemon, of which a controller has one per host.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -12,11 +12,15 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use ramvault_control::{CONTROLLER_COUNT, Controller, Group, Orders, Plan, Report};
 use ramvault_protocol::{ArrayId, Timestamp};
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::Service;
 use super::healing::IDLE_ROUND_INTERVAL;
 use crate::SlotId;
-use crate::control::{ControlChannel, generate_random_id};
+use crate::control::{ChannelError, ControlChannel, SessionChannel, generate_random_id};
 use crate::deployment::MAX_HOST_COUNT;
 
 /// Either side closes a session that is silent for this long.
@@ -27,17 +31,18 @@ const MAX_SESSION_COUNT: usize = 2 * MAX_HOST_COUNT;
 /// Fits about 20,000 slots.
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
-/// What the threads of the sessions share.
+/// What the tasks of the sessions share.
 pub(super) struct Sessions {
+    /// Unset in a local cluster, which has no sessions.
+    runtime: OnceLock<Handle>,
+    stop_request: Notify,
     start_time: Instant,
     volume: Mutex<Option<VolumeController>>,
-    /// This host's last report, and the number of its round.
-    report: Mutex<(u64, Arc<Report>)>,
-    /// The threads that wait for the next report, by their index in `Plan::controllers`.
-    senders: Mutex<[Option<Thread>; CONTROLLER_COUNT]>,
+    /// This host's last report. Each round replaces it.
+    report: watch::Sender<Arc<Report>>,
     /// The thread that waits for new orders.
     agent_thread: Mutex<Option<Thread>>,
-    /// Each thread that serves a session has a clone.
+    /// Each task that serves a session has a clone.
     session_permit: Arc<()>,
 }
 
@@ -51,8 +56,9 @@ struct VolumeController {
 
 impl Sessions {
     pub fn new() -> Arc<Self> {
-        let (volume, report, senders, agent_thread, session_permit) = Default::default();
-        Arc::new(Self { start_time: Instant::now(), volume, report, senders, agent_thread, session_permit })
+        let (runtime, stop_request, volume, report, agent_thread, session_permit) = Default::default();
+        let start_time = Instant::now();
+        Arc::new(Self { runtime, stop_request, start_time, volume, report, agent_thread, session_permit })
     }
 
     /// The clock of the agent and the controller.
@@ -89,23 +95,23 @@ impl Sessions {
             .and_then(|volume| Some((volume.volume_id, volume.plan.controllers.get(index)?.clone())))
     }
 
-    /// Serves `host` on a thread of its own, so that the session takes none of the control port's connections.
-    pub fn accept_session(self: &Arc<Self>, host: String, channel: ControlChannel) -> std::io::Result<()> {
+    /// Serves `host` in a task, so that the session takes none of the control port's connections.
+    pub fn accept_session(self: &Arc<Self>, host: String, channel: ControlChannel) {
+        let Some(runtime) = self.runtime.get() else { return };
         let (sessions, permit, session_id) =
             (self.clone(), self.session_permit.clone(), generate_random_id());
         self.volume
             .lock()
             .iter_mut()
             .for_each(|volume| _ = volume.session_ids.insert(host.clone(), session_id));
-        let serve_session = move || {
+        runtime.spawn(async move {
             let _permit = permit;
-            sessions.answer_reports(&host, session_id, channel).ok();
+            sessions.answer_reports(&host, session_id, channel).await.ok();
             sessions.update_session(&host, session_id, |volume| {
                 volume.session_ids.remove(&host);
                 volume.controller.handle_disconnect(&host);
             });
-        };
-        thread::Builder::new().name("controller".to_owned()).spawn(serve_session).map(drop)
+        });
     }
 
     /// Returns `None` once the session has been replaced, or the volume erased.
@@ -122,18 +128,27 @@ impl Sessions {
             .map(update)
     }
 
-    fn answer_reports(&self, host: &str, session_id: u64, mut channel: ControlChannel) -> Result<()> {
-        let mut report = Report::default();
+    async fn answer_reports(&self, host: &str, session_id: u64, channel: ControlChannel) -> Result<()> {
+        let (mut channel, mut report) = (SessionChannel::new(channel)?, Report::default());
         loop {
-            channel.reset_timeout(SESSION_TIMEOUT);
-            report = channel.receive_json_up_to::<Option<Report>>(MAX_MESSAGE_BYTES)?.unwrap_or(report);
-            let orders = self.update_session(host, session_id, |VolumeController { controller, .. }| {
-                controller.handle_report(self.get_time(), host, &report);
-                controller.get_orders(host).clone()
-            });
-            channel.send_json(&orders.context("the session has ended")?)?;
+            run_exchange(async {
+                if let Some(changed) = channel.receive_json_up_to(MAX_MESSAGE_BYTES).await? {
+                    report = changed;
+                }
+                let orders =
+                    self.update_session(host, session_id, |VolumeController { controller, .. }| {
+                        controller.handle_report(self.get_time(), host, &report);
+                        controller.get_orders(host).clone()
+                    });
+                Ok(channel.send_json(&orders.context("the session has ended")?).await?)
+            })
+            .await?;
         }
     }
+}
+
+async fn run_exchange<T>(exchange: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(SESSION_TIMEOUT, exchange).await.map_err(|_| ChannelError::Timeout)?
 }
 
 impl Service {
@@ -169,11 +184,7 @@ impl Service {
         let Some(plan) = plan.filter(|plan| !plan.controllers.is_empty()) else {
             return start_time + IDLE_ROUND_INTERVAL;
         };
-        let report = Arc::new(self.create_activity_report());
-        let mut current = sessions.report.lock();
-        *current = (current.0 + 1, report);
-        drop(current);
-        sessions.senders.lock().iter().flatten().for_each(Thread::unpark);
+        sessions.report.send_replace(Arc::new(self.create_activity_report()));
         start_time + plan.get_round_interval()
     }
 
@@ -182,66 +193,95 @@ impl Service {
         *self.sessions.agent_thread.lock() = Some(thread::current());
     }
 
-    /// Keeps a session with the controller at `index` of the plan, until `is_stopping` is set.
-    pub fn run_sessions(&self, index: usize, is_stopping: &AtomicBool) {
-        self.sessions.senders.lock()[index] = Some(thread::current());
+    /// Dropping the result ends all sessions.
+    pub fn create_session_runtime(&self) -> Result<Runtime> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name("session-connect")
+            .thread_keep_alive(Duration::ZERO)
+            .build()
+            .context("cannot create the runtime of the sessions")?;
+        self.sessions.runtime.get_or_init(|| runtime.handle().clone());
+        Ok(runtime)
+    }
+
+    /// Serves all sessions until [`Self::stop_sessions`]. It panics with any task that keeps one to a controller.
+    pub fn run_sessions(self: &Arc<Self>, runtime: &Runtime) {
+        runtime.block_on(async {
+            let mut tasks =
+                JoinSet::from_iter((0..CONTROLLER_COUNT).map(|index| self.clone().keep_session(index)));
+            let sessions = self.sessions.clone();
+            tasks.spawn(async move { sessions.stop_request.notified().await });
+            tasks.join_next().await.transpose().expect("no task of a session panics");
+        });
+    }
+
+    pub fn stop_sessions(&self) {
+        self.sessions.stop_request.notify_one();
+    }
+
+    /// Keeps a session with the controller at `index` of the plan.
+    async fn keep_session(self: Arc<Self>, index: usize) {
         let (mut delay, mut next_attempt) = (RECONNECT_DELAYS.0, Instant::now());
-        while !is_stopping.load(Ordering::Relaxed) {
-            if let Some(controller) =
+        let mut reports = self.sessions.report.subscribe();
+        while reports.changed().await.is_ok() {
+            let Some(controller) =
                 self.sessions.find_controller(index).filter(|_| next_attempt <= Instant::now())
-            {
-                let start_time = Instant::now();
-                let result = self.exchange_reports(index, &controller, is_stopping);
-                if delay == RECONNECT_DELAYS.0
-                    && let Err(error) = result
-                {
-                    tracing::info!(
-                        controller = controller.1,
-                        error = format!("{error:#}"),
-                        "no session with a controller"
-                    );
-                }
-                let has_lasted = start_time.elapsed() > SESSION_TIMEOUT;
-                delay = if has_lasted { RECONNECT_DELAYS.0 } else { (2 * delay).min(RECONNECT_DELAYS.1) };
-                next_attempt = Instant::now() + delay;
+            else {
                 continue;
+            };
+            let start_time = Instant::now();
+            let result = self.exchange_reports(index, &controller, &mut reports).await;
+            if delay == RECONNECT_DELAYS.0
+                && let Err(error) = result
+            {
+                tracing::info!(
+                    controller = controller.1,
+                    error = format!("{error:#}"),
+                    "no session with a controller"
+                );
             }
-            thread::park();
+            let has_lasted = start_time.elapsed() > SESSION_TIMEOUT;
+            delay = if has_lasted { RECONNECT_DELAYS.0 } else { (2 * delay).min(RECONNECT_DELAYS.1) };
+            next_attempt = Instant::now() + delay;
         }
     }
 
     /// Returns without an error once the plan has another controller at `index`.
-    fn exchange_reports(
-        &self,
+    async fn exchange_reports(
+        self: &Arc<Self>,
         index: usize,
         controller: &(ArrayId, String),
-        is_stopping: &AtomicBool,
+        reports: &mut watch::Receiver<Arc<Report>>,
     ) -> Result<()> {
-        let (volume_id, name) = controller;
-        let mut client = self.create_client(self.load_deployment().get_host(name)?);
-        client.volume_id = Some(*volume_id);
-        let mut channel = client.open_session(&self.config.name)?;
-        let (mut sent_round, mut sent_report, mut last_orders) = (0, None, Orders::default());
-        while !is_stopping.load(Ordering::Relaxed)
-            && self.sessions.find_controller(index).as_ref() == Some(controller)
-        {
-            let (round, report) = self.sessions.report.lock().clone();
-            if std::mem::replace(&mut sent_round, round) == round {
-                thread::park_timeout(SESSION_TIMEOUT);
-                continue;
-            }
-            channel.reset_timeout(SESSION_TIMEOUT);
+        let (service, (volume_id, name)) = (self.clone(), controller.clone());
+        let open_session = move || {
+            let mut client = service.create_client(service.load_deployment().get_host(&name)?);
+            client.volume_id = Some(volume_id);
+            client.open_session(&service.config.name)
+        };
+        let mut channel = SessionChannel::new(tokio::task::spawn_blocking(open_session).await??)?;
+        let (mut sent_report, mut last_orders) = (None, Orders::default());
+        while self.sessions.find_controller(index).as_ref() == Some(controller) {
+            let report = reports.borrow_and_update().clone();
             let is_changed = sent_report.replace(report.clone()).is_none_or(|previous| previous != report);
-            channel.send_json(&is_changed.then_some(report))?;
-            let orders: Orders = channel.receive_json_up_to(MAX_MESSAGE_BYTES)?;
+            let orders: Orders = run_exchange(async {
+                channel.send_json(&is_changed.then_some(report)).await?;
+                Ok(channel.receive_json_up_to(MAX_MESSAGE_BYTES).await?)
+            })
+            .await?;
             if let Some(agent) = self.healing.agent.lock().as_mut() {
-                agent.handle_orders(self.sessions.get_time(), name, orders.clone());
+                agent.handle_orders(self.sessions.get_time(), &controller.1, orders.clone());
             }
             if (&orders.standbys, &orders.survey_slots) != (&last_orders.standbys, &last_orders.survey_slots)
             {
                 self.sessions.agent_thread.lock().iter().for_each(Thread::unpark);
             }
             last_orders = orders;
+            // The rounds end with the volume.
+            if timeout(SESSION_TIMEOUT, reports.changed()).await.is_err() {
+                break;
+            }
         }
         Ok(())
     }

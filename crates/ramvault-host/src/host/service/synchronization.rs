@@ -10,7 +10,7 @@ use anyhow::{Result, bail, ensure};
 use super::Service;
 use super::creation::Creation;
 use crate::agreement::Acceptor;
-use crate::control::{HostClient, REQUEST_TIMEOUT};
+use crate::control::{HostClient, REQUEST_TIMEOUT, generate_random_id};
 use crate::files::save_json_with_checksum;
 use crate::layout::LayoutChange;
 use crate::{Deployment, HostConfig, Layout};
@@ -19,7 +19,7 @@ pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Hosts asked per round, so that the cost of a round does not grow with the cluster.
 const PEERS_PER_ROUND: usize = 3;
 /// Hosts asked at a daemon's start.
-const MAX_SAMPLE_SIZE: usize = 32;
+pub(super) const MAX_SAMPLE_SIZE: usize = 32;
 
 impl Service {
     /// A file that is damaged, or was restored from another volume, counts as missing. The other hosts have copies.
@@ -118,14 +118,30 @@ impl Service {
         HostClient { host: host.clone(), keyring: self.keyring.clone(), volume_id }
     }
 
-    /// Returns a client for each other host.
-    pub fn create_peer_clients(&self) -> Vec<HostClient> {
+    /// Returns a client for each other host whose name `is_selected` accepts.
+    pub fn create_peer_clients(&self, is_selected: impl Fn(&str) -> bool) -> Vec<HostClient> {
         self.load_deployment()
             .hosts
             .iter()
-            .filter(|host| host.name != self.config.name)
+            .filter(|host| host.name != self.config.name && is_selected(&host.name))
             .map(|host| self.create_client(host))
             .collect()
+    }
+
+    /// Returns clients for the other hosts that `is_required` accepts, and for random ones up to a total of
+    /// `sample_size`. Also returns the number of other hosts.
+    pub(super) fn sample_peer_clients(
+        &self,
+        sample_size: usize,
+        is_required: impl Fn(&str) -> bool,
+    ) -> (Vec<HostClient>, usize) {
+        let deployment = self.load_deployment();
+        let peers = deployment.hosts.iter().filter(|host| host.name != self.config.name);
+        let (mut sample, mut others): (Vec<_>, Vec<_>) = peers.partition(|host| is_required(&host.name));
+        while sample.len() < sample_size && !others.is_empty() {
+            sample.push(others.swap_remove(generate_random_id() as usize % others.len()));
+        }
+        (sample.iter().map(|host| self.create_client(host)).collect(), sample.len() + others.len())
     }
 
     /// Takes a layout from an operator's command. The caller holds `change_lock`.
@@ -199,9 +215,12 @@ impl Service {
     fn catch_up(&self) {
         let current = self.get_layout();
         let sample_size = match &current {
-            None if !self.is_awaiting_volume() => return,
+            // A running `create` sends the layout itself.
+            None if !self.is_awaiting_volume() || self.creation.lock().check_claim(None).is_err() => return,
             // Only the answers of all hosts show that there is no volume.
             None if self.deployment.hosts.len() <= MAX_SAMPLE_SIZE => MAX_SAMPLE_SIZE,
+            // The controllers may all have missed a generation.
+            Some(_) if self.read_agent(|agent| agent.is_plan_confirmed(self.sessions.get_time())) => 1,
             _ => PEERS_PER_ROUND,
         };
         let Some(newer) = self.fetch_newer_layout(current.as_deref(), sample_size, REQUEST_TIMEOUT) else {

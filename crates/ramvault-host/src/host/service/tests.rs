@@ -92,3 +92,15 @@ fn a_host_with_several_volumes_refuses_the_old_release_and_the_erasure_of_unname
     assert_eq!(send_request(create_erasure(&second), true), Ok(()));
     assert!(service.get_layout().is_none());
 }
+
+#[test]
+fn a_claim_is_checked_against_the_amounts_that_another_host_has_read() {
+    let (root, address) = (tempfile::tempdir().unwrap(), "127.0.0.1:1".parse().unwrap());
+    let directory = ClusterDirectory::new(root.path());
+    KeyKind::ALL.iter().for_each(|&kind| assert!(directory.generate_key(kind).unwrap()));
+    let service = create_service(directory, address);
+    let amounts = serde_json::json!({ "volume_bytes": { "7": 1u64 << 46 }, "host_count": 1 });
+    service.publish_memory_claim(None, 1, 1 << 20).unwrap();
+    let result = service.check_memory_claim(None, 1, 1 << 20, serde_json::from_value(amounts).unwrap());
+    assert!(result.err().unwrap().to_string().contains("other volumes have reserved"));
+}

@@ -49,8 +49,7 @@ impl Service {
     /// Lets a host that may have lost its votes take part again.
     pub(super) fn recover_votes(&self) {
         let Some(base) = self.get_layout().filter(|_| self.acceptor.lock().is_recovering) else { return };
-        let mut clients = self.create_peer_clients();
-        clients.retain(|client| is_acceptor(&base, &client.host.name));
+        let clients = self.create_peer_clients(|name| is_acceptor(&base, name));
         // A vote may contain a layout.
         let results = query_hosts(clients, REQUEST_TIMEOUT, |client| {
             Ok((client.host.name.clone(), client.send_request::<Acceptor>(Request::GetVotes)?))
