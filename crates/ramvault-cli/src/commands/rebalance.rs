@@ -1,5 +1,7 @@
 //! `ramvault rebalance`.
 
+use std::num::NonZeroUsize;
+
 use ramvault_host::RebalanceOptions;
 
 use super::move_slots::{format_totals, print_plan};
@@ -12,6 +14,11 @@ pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
 
+    /// Move at most N members of an enclave together, and lift the limit of 3 enclaves per host, so that a few added
+    /// hosts get their share [default: divide a placement group only for a whole further set of hosts]
+    #[arg(long, value_name = "N")]
+    members_per_enclave: Option<NonZeroUsize>,
+
     /// Print the moves, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -23,6 +30,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = arguments.cluster.open()?;
     let options = RebalanceOptions {
+        members_per_enclave: arguments.members_per_enclave,
         margin: arguments.replacement.margin,
         timeout: arguments.replacement.get_timeout(),
     };
@@ -32,6 +40,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let moves = cluster.rebalance_hosts(&options, &create_step_reporter())?;
     let advice = if moves.is_empty() { "" } else { "; give the signer the new addresses.json" };
     println!("moved {}{advice}", format_totals(&moves));
-    format_standby_warning(&cluster.get_status()).inspect(|warning| eprintln!("{warning}"));
+    format_standby_warning(&cluster.get_cached_status()).inspect(|warning| eprintln!("{warning}"));
     Ok(())
 }

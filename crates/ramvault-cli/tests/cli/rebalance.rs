@@ -1,6 +1,9 @@
 //! `rebalance`, and the dry runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ramvault_host::Layout;
 
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::updates::UpdateLoad;
@@ -11,11 +14,21 @@ const DOMAINS: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
 
 /// Creates a volume on the first 7 of 9 hosts.
 fn start_with_two_empty_hosts(layout_arguments: &[&str]) -> (TestCluster, Vec<TestHost>) {
-    let deployment = TestDeployment::start(&DOMAINS, "");
+    start_with_empty_hosts(&DOMAINS, 7, &[&["--arrays=3", "--sectors=1200"], layout_arguments].concat())
+}
+
+/// Creates a volume on the first `used_count` hosts.
+fn start_with_empty_hosts(
+    domains: &[&str],
+    used_count: usize,
+    arguments: &[&str],
+) -> (TestCluster, Vec<TestHost>) {
+    let deployment = TestDeployment::start(domains, "");
     let path = deployment.directory.path().join("hosts.toml");
     let text = std::fs::read_to_string(&path).unwrap();
-    std::fs::write(&path, text.split_once("[[host]]\nname = \"h7\"").unwrap().0).unwrap();
-    assert_success(deployment.run_create(&[&["--arrays=3", "--sectors=1200"], layout_arguments].concat()));
+    std::fs::write(&path, text.split_once(&format!("[[host]]\nname = \"h{used_count}\"")).unwrap().0)
+        .unwrap();
+    assert_success(deployment.run_create(arguments));
     std::fs::write(path, text).unwrap();
     (TestCluster::adopt(deployment.directory), deployment.hosts)
 }
@@ -59,6 +72,40 @@ fn a_rebalance_gives_added_hosts_their_share_of_members() {
 #[test]
 fn a_rebalance_moves_whole_enclaves_to_added_hosts() {
     rebalance_under_load(&[], "8 slots in 2 enclaves", [4, 4, 4, 4, 4, 8, 8, 8, 8]);
+}
+
+/// Adds hosts to 13, and returns the layout after a rebalance with `arguments` under load.
+fn divide_group_under_load(host_count: usize, array_count: usize, arguments: &[&str]) -> Arc<Layout> {
+    let domains = Vec::from_iter((0..host_count).map(|index| format!("d{index}")));
+    let (cluster, _hosts) = start_with_empty_hosts(
+        &Vec::from_iter(domains.iter().map(String::as_str)),
+        13,
+        &[&format!("--arrays={array_count}"), "--sectors=1200"],
+    );
+    let (load, command) = (UpdateLoad::start(cluster.attach()), [&["rebalance"], arguments].concat());
+    assert_success(cluster.run(&command));
+    assert!(run_for_text(&cluster, &command).contains("moved 0 slots"));
+    assert!(cluster.wait_until_healthy().arrays.iter().all(|array| array.count_free_standbys() == 6));
+    load.verify_with(|| cluster.attach());
+    cluster.cluster().get_layout()
+}
+
+#[test]
+fn a_rebalance_divides_a_group_for_a_second_set_of_hosts() {
+    let layout = divide_group_under_load(26, 8, &[]);
+    assert_eq!(layout.list_groups(), [vec![0, 1, 2, 3], vec![4, 5, 6, 7], vec![8]]);
+    let hosts = [0, 4].iter().flat_map(|&array| &layout.arrays[array].members).map(|member| &member.host);
+    assert_eq!(BTreeSet::from_iter(hosts).len(), 26);
+    assert_eq!(layout.enclave_limit, Some(3));
+}
+
+#[test]
+fn a_rebalance_in_parts_gives_three_added_hosts_their_share() {
+    let layout = divide_group_under_load(16, 15, &["--members-per-enclave=2"]);
+    // 16 arrays of 13 slots on 16 hosts.
+    let counts = Vec::from_iter((0..16).map(|index| layout.get_host_slots(&format!("h{index}")).len()));
+    assert!(counts.iter().all(|count| (12..=14).contains(count)), "{counts:?}");
+    assert_eq!(layout.enclave_limit, None);
 }
 
 #[test]

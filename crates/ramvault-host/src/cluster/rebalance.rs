@@ -1,6 +1,8 @@
-//! Moves enclaves from the fullest hosts to the emptiest, such as new ones.
+//! Moves enclaves from the fullest hosts to the emptiest, such as new ones. It divides a placement group by moving
+//! only some members of its enclaves (`journal/placement-groups.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,14 +12,57 @@ use super::capacity::{compute_member_bytes, describe_target, sum_member_bytes};
 use super::rounds::{Destination, check_slot_hosts};
 use super::targets::{PlannedMove, Target};
 use super::{Cluster, Progress};
-use crate::placement::{PlacedEnclave, plan_rebalance};
-use crate::{ClusterStatus, Layout, SlotId};
+use crate::placement::{CandidateHost, PlacedEnclave, plan_rebalance};
+use crate::{ArrayRole, ClusterStatus, Layout, SlotId};
 
 pub struct RebalanceOptions {
+    /// Divides the groups into parts of at most this many arrays, and lifts the limit on a host's enclaves. `None`
+    /// divides a group only into as many parts as it has disjoint sets of hosts.
+    pub members_per_enclave: Option<NonZeroUsize>,
     /// The further losses that each array must survive meanwhile. `None` means its largest failure domain.
     pub margin: Option<u8>,
     /// The longest wait for one member to become a voter.
     pub timeout: Duration,
+}
+
+/// Returns the slots that move together: those of one enclave and one part of a group.
+fn list_movable_units(
+    layout: &Layout,
+    host_count: usize,
+    members_per_enclave: Option<NonZeroUsize>,
+) -> Vec<Vec<SlotId>> {
+    let groups = layout.list_groups();
+    let has_home =
+        |arrays: &[usize]| arrays.iter().any(|&array| layout.arrays[array].role == ArrayRole::Home);
+    let home_group_count = groups.iter().filter(|arrays| has_home(arrays)).count();
+    // By array, the indexes of its group and of its part.
+    let mut parts = BTreeMap::new();
+    for (group, arrays) in groups.iter().enumerate() {
+        let part_count = match members_per_enclave {
+            Some(limit) => arrays.len().div_ceil(limit.get()),
+            None if has_home(arrays) => {
+                host_count / layout.arrays[arrays[0]].members.len() / home_group_count
+            }
+            None => 1,
+        };
+        let compute_part = |(index, &array)| (array, (group, index * part_count / arrays.len()));
+        parts.extend(arrays.iter().enumerate().map(compute_part));
+    }
+    let divide_enclave = |slots: Vec<SlotId>| {
+        let mut units = BTreeMap::<_, Vec<_>>::new();
+        for id in slots {
+            units.entry(parts[&id.array]).or_default().push(id);
+        }
+        units.into_values()
+    };
+    layout.list_enclaves().into_iter().flat_map(divide_enclave).collect()
+}
+
+impl RebalanceOptions {
+    /// Returns the limit on a host's enclaves that applies from this rebalance on.
+    fn get_enclave_limit(&self, layout: &Layout) -> Option<usize> {
+        layout.enclave_limit.filter(|_| self.members_per_enclave.is_none())
+    }
 }
 
 impl Cluster {
@@ -42,8 +87,12 @@ impl Cluster {
         self.hosts.check_reachability(&port_counts, placements)?;
         self.distribute_builds(&layout, &status, |host| port_counts.contains_key(&host.name))?;
         self.publish_layout(layout.clone(), &status);
+        let enclave_limit = options.get_enclave_limit(&layout);
+        if enclave_limit != layout.enclave_limit && !targets.is_empty() {
+            self.commit_generation(&layout, Layout { enclave_limit, ..Layout::clone(&layout) }, &status)?;
+        }
 
-        let (mut generation, mut destinations) = (layout.generation, BTreeMap::new());
+        let (mut generation, mut destinations) = (self.get_layout().generation, BTreeMap::new());
         loop {
             self.run_round(generation, &destinations, options.margin, options.timeout)?;
             progress("moving enclaves", (moves.len() - targets.len()) as u64, moves.len() as u64);
@@ -71,10 +120,13 @@ impl Cluster {
     ) -> Result<Vec<Target>> {
         self.check_member_hosts(status)?;
         check_slot_hosts(layout, status)?;
-        let (member_bytes, enclaves) =
-            (compute_member_bytes(layout, MemoryPlan::get_total_bytes), layout.list_enclaves());
-        let hosts = self.iter_available_hosts(status);
-        let hosts = Vec::from_iter(hosts.map(|host| describe_target(host, &member_bytes, layout, status)));
+        let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
+        let describe_host = |host| CandidateHost {
+            enclave_limit: options.get_enclave_limit(layout),
+            ..describe_target(host, &member_bytes, layout, status)
+        };
+        let hosts = Vec::from_iter(self.iter_available_hosts(status).map(describe_host));
+        let enclaves = list_movable_units(layout, hosts.len(), options.members_per_enclave);
         let describe_enclave = |slots: &Vec<SlotId>| PlacedEnclave {
             host: (hosts.iter().position(|host| host.name == layout.get_member(slots[0]).host))
                 .expect("each slot's host is available"),

@@ -9,6 +9,7 @@ use super::replace::Replacement;
 use super::{Cluster, is_drained, is_reachable};
 use crate::{ClusterStatus, HostConfig, Layout, SlotId};
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Destination {
     /// The enclave of this slot.
     Enclave(SlotId),
@@ -36,7 +37,7 @@ impl Cluster {
         hosts.filter(|host| is_reachable(status, &host.name) && !is_drained(status, &host.name))
     }
 
-    /// Returns when every member of the volume has settled. `destinations` lists whole enclaves, and was planned for
+    /// Returns when every member of the volume has settled. `destinations` was planned for
     /// `base_generation`. Without any, it waits for the successors of an interrupted command.
     pub(super) fn run_round(
         &self,
@@ -48,16 +49,21 @@ impl Cluster {
         let slots = &Vec::from_iter(destinations.keys().copied());
         let replacement = Replacement { slots, margin, release: None, timeout, is_awaited: &|_| true };
         self.replace_members(base_generation, replacement, &|_, _, _| (), |layout, slots, status| {
-            let (host, address) = match &destinations[&slots[0]] {
-                Destination::Enclave(id) => {
-                    (layout.get_member(*id).host.clone(), layout.get_member(*id).address)
+            // The parts of a divided enclave may have different destinations.
+            let mut parts = BTreeMap::<_, Vec<_>>::new();
+            slots.iter().for_each(|id| parts.entry(&destinations[id]).or_default().push(*id));
+            for (destination, slots) in parts {
+                let (host, address) = match destination {
+                    Destination::Enclave(id) => {
+                        (layout.get_member(*id).host.clone(), layout.get_member(*id).address)
+                    }
+                    Destination::Host(host) => (host.clone(), self.reserve_enclave(status, &slots, host)?),
+                };
+                for id in slots {
+                    let member = layout.get_member_mut(id);
+                    (member.host, member.address) = (host.clone(), address);
+                    member.abandoned_join_segment = status.arrays[id.array].find_join_segment(id.slot);
                 }
-                Destination::Host(host) => (host.clone(), self.reserve_enclave(status, slots, host)?),
-            };
-            for &id in slots {
-                let member = layout.get_member_mut(id);
-                (member.host, member.address) = (host.clone(), address);
-                member.abandoned_join_segment = status.arrays[id.array].find_join_segment(id.slot);
             }
             Ok(())
         })
