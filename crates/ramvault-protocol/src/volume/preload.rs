@@ -28,7 +28,7 @@ struct HomeCursor {
 #[derive(Default)]
 pub(super) struct Preload {
     /// The sectors of which attach found only the label. The most recently written is last, and is loaded first.
-    lines: Vec<u32>,
+    lines: VecDeque<u32>,
     open_line_count: usize,
     /// The lines in bulk reads. A sector keeps its line while it has no value, and a line that it gets later is not loaded.
     requested_lines: BTreeMap<SectorIndex, EntryKey>,
@@ -56,7 +56,7 @@ impl Preload {
     }
 
     pub fn add_line(&mut self, sector: u32) {
-        self.lines.push(sector);
+        self.lines.push_back(sector);
     }
 
     fn add_failed_read(&mut self, HomeLocation { home, index: SectorIndex(index) }: HomeLocation) {
@@ -132,7 +132,7 @@ impl<C> VolumeState<C> {
         {
             let mut lines = Vec::with_capacity(batch_length);
             while lines.len() < batch_length
-                && let Some(sector) = self.preload.lines.pop()
+                && let Some(sector) = self.preload.lines.pop_back()
             {
                 let Some(key) = self.sectors.find_key(sector) else { continue };
                 let entry = &mut self.sectors[key];
@@ -163,7 +163,8 @@ impl<C> VolumeState<C> {
         if std::mem::take(&mut entry.is_preloading) {
             self.preload.open_line_count -= 1;
             if should_retry {
-                self.preload.add_line(entry.sector);
+                // Last, because a line can stay unreadable for as long as a dead member keeps its slot.
+                self.preload.lines.push_front(entry.sector);
             }
         }
     }

@@ -70,6 +70,23 @@ fn a_successor_loads_bodies_on_demand_and_then_newest_first() {
 }
 
 #[test]
+fn unavailable_lines_do_not_keep_the_others_from_loading() {
+    let mut simulation = Simulation::new(1_024, 2, 1_024, VolumeConfig::default());
+    let signer = simulation.attach_signer();
+    simulation.commit_writes(signer, 0..400);
+    let successor = start_successor(&mut simulation);
+    for command in std::mem::take(&mut simulation.signers[successor].connections[CACHE].unordered_commands) {
+        let ArrayCommand::ReadBulk { token, sectors } = command else { panic!("{command:?}") };
+        let results =
+            sectors.iter().map(|&line| (line, Err(ReadError::Unavailable(*UNAVAILABILITY)))).collect();
+        simulation.deliver_event(successor, CACHE, ArrayEvent::BulkRead { token, results });
+    }
+    assert_eq!(list_requested_sectors(&simulation, successor), Vec::from_iter((144..272).rev()));
+    simulation.run_all_arrays(successor);
+    assert_eq!(simulation.signers[successor].state.get_unloaded_count(), 0);
+}
+
+#[test]
 fn no_body_is_loaded_in_the_background_while_a_caller_waits_for_a_commit() {
     let mut simulation = Simulation::new(1_024, 2, 1_024, VolumeConfig::default());
     let signer = simulation.attach_signer();

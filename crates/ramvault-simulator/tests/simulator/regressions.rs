@@ -261,13 +261,6 @@ fn seed_900037602_keeps_every_invariant() {
     ramvault_simulator::run_seed(900_037_602, Default::default());
 }
 
-/// See `journal/bugs/open-load-retries-an-undecodable-line.md`. A change of what seeds draw ends this reproduction.
-#[test]
-#[should_panic(expected = "until the background load ends")]
-fn the_background_load_ends_beside_an_undecodable_line() {
-    ramvault_simulator::run_seed(80_211_922, Default::default());
-}
-
 #[test]
 fn frequent_seals_do_not_keep_a_laggard_behind_an_undecodable_write() {
     let mut config = ClusterConfig::new(10, 3);

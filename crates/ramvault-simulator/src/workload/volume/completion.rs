@@ -83,7 +83,9 @@ impl VolumeWorkload {
             && result.is_err()
             && matches!(request, Request::Read { sector } | Request::ReadDuringPause { sector }
                 if self.may_have_lost(cluster, index, &[sector], &start.floors));
-        self.has_skipped_sector |= is_skipped;
+        if is_skipped && let Request::Read { sector } | Request::ReadDuringPause { sector } = request {
+            self.skipped_sectors.insert(sector);
+        }
         let step_count = u64::from(result.is_ok() || is_skipped);
         if let Request::ReadDuringPause { sector } = request {
             self.next_pause_sector = self.next_pause_sector.max(sector + step_count);

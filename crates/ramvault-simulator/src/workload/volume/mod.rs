@@ -64,7 +64,7 @@ pub(crate) struct VolumeWorkload {
     /// When the final check first ran, before which an array may have lacked a read quorum.
     final_start_time: Option<Timestamp>,
     /// Whether this pass of the final check has left a lost sector to the next one.
-    has_skipped_sector: bool,
+    skipped_sectors: std::collections::BTreeSet<u64>,
     /// Whether the final check's open operation may time out.
     may_time_out: bool,
     /// The next sector to read while writes pause at `spare_limit`.
@@ -110,7 +110,7 @@ impl VolumeWorkload {
             pending_rewrite: None,
             redundancy: Redundancy::Full,
             final_start_time: None,
-            has_skipped_sector: false,
+            skipped_sectors: Default::default(),
             may_time_out: true,
             next_pause_sector: 0,
             coverage: Coverage::default(),
@@ -391,7 +391,8 @@ impl Workload for VolumeWorkload {
                 self.submit_wait_erased(cluster, index, last_sector)
             }
             _ if !self.signers[index].volume.is_idle() => return Some("every write commits"),
-            _ if self.signers[index].volume.get_unloaded_count() > 0 => {
+            // The load keeps asking for a sector whose read may time out.
+            _ if self.signers[index].volume.get_unloaded_count() > self.skipped_sectors.len() as u64 => {
                 return Some("the background load ends");
             }
             _ => {
@@ -400,7 +401,7 @@ impl Workload for VolumeWorkload {
                 }
                 let total: i64 =
                     self.known[..self.account_count as usize].iter().map(|&(_, balance)| balance).sum();
-                let has_skipped_sector = std::mem::take(&mut self.has_skipped_sector);
+                let has_skipped_sector = !std::mem::take(&mut self.skipped_sectors).is_empty();
                 assert!(
                     total == 0 || has_skipped_sector,
                     "atomicity: the transfers changed the total balance to {total}"

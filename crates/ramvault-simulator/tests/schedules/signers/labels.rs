@@ -235,3 +235,27 @@ fn a_voter_without_the_label_of_a_lost_line_adds_no_margin() {
     cluster.remove_rule(repair_block);
     assert!(try_leave(&mut cluster), "the member stays although the joiner can restore the label");
 }
+
+/// The schedule of seed 80211922 on 33c294e1. The silent member has the shard that the line lacks.
+#[test]
+fn the_background_load_keeps_an_undecodable_line_until_its_silent_member_returns() {
+    let mut cluster = Cluster::new(ClusterConfig { geometry: Geometry::CACHE, ..create_volume_config() });
+    let mut signer = Signer::attach(&mut cluster);
+    signer.update_counter(&mut cluster, 1);
+    cluster.run_for(SETTLING_TIME);
+    signer.get_writers().into_iter().for_each(|writer| cluster.kill(writer));
+
+    let members = cluster.get_members(CACHE_ARRAY);
+    let isolation = cluster.isolate(&members[12..]);
+    cluster.declare_sector_lost(CACHE_ARRAY, LINE);
+    for &member in &members[..DAMAGED_COUNT - 1] {
+        cluster.corrupt(member, LINE, Corruption::FlipBit(BODY_BIT));
+    }
+    let mut signer = Signer::attach(&mut cluster);
+    let is_loaded = |signer: &Signer| signer.volume.get_unloaded_count() == 0;
+    assert!(!signer.run_until(&mut cluster, 2 * SETTLING_TIME, is_loaded));
+    assert_eq!(signer.volume.get_unloaded_count(), 1);
+    cluster.remove_rule(isolation);
+    assert!(signer.run_until(&mut cluster, SETTLING_TIME, is_loaded));
+    assert_eq!(signer.read_counter(&mut cluster).1, 1);
+}
