@@ -175,22 +175,23 @@ impl Gather {
         is_usable
     }
 
-    /// Erases those of the retained `shards` that are older than an answer.
-    pub fn add_decline(&mut self, slot: Slot, mut shards: ShardBatch) {
+    /// Keeps only those of the retained `shards` whose sector has an intact answer, and no newer one. Returns true if it
+    /// has erased one for lack of such an answer, so that a further answer may make it usable.
+    pub fn add_decline(&mut self, slot: Slot, mut shards: ShardBatch) -> bool {
         self.declined.insert(slot);
+        let mut unproven_sectors = Vec::new();
         if self.is_usable(slot, &shards) {
-            for index in 0..shards.len() {
-                let versions = self.replies.iter().filter_map(|(_, answer)| answer.get_version(index));
-                shards.supersede(
-                    self.geometry,
-                    index,
-                    versions.max().unwrap_or_default(),
-                    self.request.position,
-                );
+            for (index, &sector) in self.request.sectors.iter().enumerate() {
+                match self.replies.iter().filter_map(|(_, answer)| answer.get_version(index)).max() {
+                    Some(version) => shards.supersede(self.geometry, index, version, self.request.position),
+                    None => unproven_sectors.push(sector),
+                }
             }
+            shards.erase_writes(self.geometry, |sector, _| unproven_sectors.binary_search(&sector).is_ok());
             self.retained_shards.retain(|&(other, _)| other != slot);
             self.retained_shards.push((slot, shards));
         }
+        !unproven_sectors.is_empty()
     }
 
     fn is_usable(&self, slot: Slot, shards: &ShardBatch) -> bool {

@@ -47,7 +47,8 @@ pub(super) struct GatherTask {
     attempt_count: u32,
     /// The loss probes that followed the last request, which have the gather's `request_id`.
     tracker: RequestTracker,
-    /// The slots whose retained shards arrived before a majority of answers. They are asked again after it.
+    /// The slots whose retained shards arrived before a majority of answers, or before an intact one. They are asked
+    /// again after it.
     pub deferred_slots: SlotSet,
     /// Set once the answers may suffice.
     pub decode: Option<Decode>,
@@ -181,7 +182,9 @@ impl Member {
                 task.deferred_slots.insert(from);
             } else {
                 task.erase_superseded_shards(&mut shards);
-                task.gather.add_decline(from, shards);
+                if task.gather.add_decline(from, shards) {
+                    task.deferred_slots.insert(from);
+                }
             }
             self.vote_without_repair(&task);
             self.advance_gather(task);
@@ -203,6 +206,7 @@ impl Member {
             let mut task = self.recovery.gathers.swap_remove(task_index);
             if task.gather.has_majority() && !task.deferred_slots.is_empty() {
                 let sources = std::mem::take(&mut task.deferred_slots);
+                task.gather.declined = task.gather.declined.difference(sources);
                 self.ask_sources(&mut task, sources.into());
             }
             let latency = self.now.saturating_sub(task.start_time).min(MAX_FETCH_LATENCY);

@@ -138,6 +138,29 @@ fn a_gather_buffers_no_stale_retained_shard() {
     check_recovery(script, Written(V2));
 }
 
+/// No answer of the first majority has a version, so nothing shows that the successor's shard is stale.
+#[test]
+fn a_gather_buffers_no_retained_shard_beside_only_damaged_cells() {
+    let mut script = Script::start_with(|config| config.member.refill_mode = RefillMode::Joiner);
+    let successor = start_lagging_successor(&mut script);
+    lose_members(&mut script, successor, 4);
+    script.hold_messages(match_kind(MessageKind::FetchReply));
+    let damaged_members = script.initial_members[4..11].to_vec();
+    script.declare_sector_lost(0, SECTOR);
+    for &member in &damaged_members {
+        script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT));
+        script.corrupt(member, SECTOR, Corruption::FlipLogBit(SHARD_BIT));
+    }
+    recover_home(&mut script);
+    let joiner = script.get_members(0)[1];
+    script.run_for(Duration::from_millis(200));
+    script.deliver_held(|envelope| envelope.to == joiner && damaged_members.contains(&envelope.from));
+    script.run_for(Duration::from_millis(5));
+    let mut buffered = list_shards(&script, joiner);
+    buffered.retain(|held| held.location == ShardLocation::Buffer);
+    assert!(!buffered.is_empty() && buffered.iter().all(|held| held.sector.0 != SECTOR), "{buffered:?}");
+}
+
 /// The successor ran on another host, so the host of slot 0 can name only the incumbent's exit.
 #[test]
 fn a_dead_successor_does_not_stall_the_cache_array() {
