@@ -15,9 +15,10 @@ pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
 
-    /// Further losses that every affected array must survive during the restart
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    margin: u8,
+    /// Further losses that every affected array must survive during the restart [default: 1; in three or four zones,
+    /// a whole zone]
+    #[arg(long, value_name = "N")]
+    margin: Option<u8>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -31,12 +32,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns why the hosts in `names` can restart with `margin`.
+/// Returns why the hosts in `names` can restart.
 fn check_margin(
     cluster: &Cluster,
     status: &ClusterStatus,
     names: &[&str],
-    margin: u8,
+    explicit_margin: Option<u8>,
 ) -> anyhow::Result<String> {
     let is_restarted = |host: &str| names.contains(&host);
     cluster.check_member_hosts(status).context("unsafe")?;
@@ -45,17 +46,31 @@ fn check_margin(
         .iter()
         .enumerate()
         .filter(|(_, array)| !array.slot_hosts.list_slots(is_restarted).is_empty());
-    let weakest = affected.map(|(index, array)| (array.get_tolerance_without(is_restarted), index)).min();
-    let Some((tolerance, index)) = weakest else {
+    let tolerances =
+        Vec::from_iter(affected.map(|(index, array)| (array.get_tolerance_without(is_restarted), index)));
+    let Some(&(tolerance, index)) = tolerances.iter().min() else {
         return Ok("no enclave would restart".to_owned());
     };
     let remaining_count = usize::try_from(tolerance).ok().with_context(|| {
         format!("unsafe: array {index} would have too few voters, and could lose its data")
     })?;
     let remaining = format_count(remaining_count, "more member");
+    let margin = explicit_margin.unwrap_or(1);
     ensure!(
         remaining_count >= margin.into(),
         "unsafe: array {index} could lose {remaining} during the restart, and --margin is {margin}"
     );
-    Ok(format!("every array could lose {remaining} during the restart"))
+    let reason = format!("every array could lose {remaining} during the restart");
+    let domain_risk = tolerances.iter().find_map(|&(tolerance, index)| {
+        let (domain, count) = cluster.find_largest_remaining_domain(status, index, names)?;
+        (tolerance < count.into())
+            .then(|| format!("array {index} could not lose the {count} in failure domain {domain}"))
+    });
+    let Some(risk) = domain_risk else { return Ok(reason) };
+    ensure!(
+        explicit_margin.is_some() || !cluster.is_zonal(),
+        "unsafe: during the restart, {risk}; run `ramvault restart-host --drain`, which moves the slots first, or pass \
+         --margin {remaining_count} to accept that risk"
+    );
+    Ok(format!("{reason}, but {risk}"))
 }

@@ -150,7 +150,10 @@ fn a_move_and_a_rebalance_in_three_zones_need_no_option() {
 fn a_drain_in_three_zones_takes_no_member_out_of_its_array() {
     let (cluster, mut hosts) = start_zones(3, 3);
     let load = UpdateLoad::start(cluster.attach());
+    assert_refusal(cluster.run(&["check-restart", "h0"]), "could not lose the 5 in failure domain");
+    assert_success(cluster.run(&["check-restart", "h0", "--margin=1"]));
     assert_success(cluster.run(&["restart-host", "h0", "--drain"]));
+    assert_success(cluster.run(&["check-restart", "h0"]));
     hosts[0].kill();
     wait_for_redundancy(&cluster, |status| !has_member(status, "h0"));
     hosts[0].start();

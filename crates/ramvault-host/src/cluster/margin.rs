@@ -34,6 +34,24 @@ pub(super) fn get_attainable_margin(
 }
 
 impl Cluster {
+    /// Returns whether the arrays survive a failure domain only with all their members, as in three zones.
+    pub fn is_zonal(&self) -> bool {
+        self.get_layout().is_zonal() && !self.deployment().local
+    }
+
+    /// Returns the failure domain with the most slots of `array` on other hosts than `names`, and their count. A local
+    /// cluster has none, because its only domain can never be lost.
+    pub fn find_largest_remaining_domain(
+        &self,
+        status: &ClusterStatus,
+        array: usize,
+        names: &[&str],
+    ) -> Option<(String, u8)> {
+        let remaining =
+            status.arrays[array].slot_hosts.clone().filter_entries(|_, host, _| !names.contains(&host));
+        (!self.deployment().local).then(|| status.find_largest_domain(&remaining))
+    }
+
     /// Returns the `leave_margin` for replacing the member of `id`, or refuses as [`Self::plan_margin`] does.
     ///
     /// A zonal array survives a domain only with all its members. By default, its voter therefore gets a margin with
