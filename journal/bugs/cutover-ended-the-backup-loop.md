@@ -9,3 +9,5 @@
 **Fix.** After a hand-over, the old driver answers `InactiveVolume` with the successor's id, as it does for a call that is open at the retirement. The loop counts one failure, and starts the new volume's chain.
 
 **Test.** `a_cutover_fails_an_open_scan_and_the_next_increment_has_the_writes_to_both_volumes`.
+
+**Later.** That failure raised an alert at a planned change. The loop now retries a retired volume with a successor for 60 s before it counts one (`the_loop_follows_an_online_migration_with_a_chain_of_the_new_volume`).

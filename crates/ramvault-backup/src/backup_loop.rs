@@ -21,6 +21,8 @@ use crate::{Backup, BackupError, BackupOptions, BackupStatus, Catalog, Chain, Po
 const VERIFICATION_INTERVAL_COUNT: u32 = 12;
 /// A failed full backup may have filled the disk, so the increments get this many intervals before the next attempt.
 const FULL_RETRY_INTERVAL_COUNT: u32 = 12;
+/// A retired volume that has not handed over after this long counts as a failure.
+const CUTOVER_TIMEOUT: Duration = Duration::from_secs(60);
 /// Smaller increments restore in a moment, however small the full backup is.
 const MIN_REPLACED_INCREMENT_BYTES: u64 = 256 << 20;
 
@@ -132,9 +134,16 @@ impl Worker {
     }
 
     fn run_intervals(&mut self, stop_receiver: &Receiver<()>) -> Result<(), BackupError> {
+        let mut cutover_start = None;
         loop {
             let start = Instant::now();
-            let delay = match self.run_interval(true) {
+            let result = self.run_interval(true);
+            cutover_start =
+                result.as_ref().is_err_and(BackupError::is_cutover).then(|| cutover_start.unwrap_or(start));
+            let delay = match result {
+                Err(_) if cutover_start.is_some_and(|time| time.elapsed() < CUTOVER_TIMEOUT) => {
+                    self.shared.options.interval / 10
+                }
                 Ok(()) => self.shared.options.interval.saturating_sub(start.elapsed()),
                 Err(BackupError::Volume(error)) if error.is_fenced() || error == Error::Closed => {
                     return Err(error.into());
@@ -249,7 +258,11 @@ impl Worker {
             (full.map(|(export, snapshot_time)| shared.write_backup(export, snapshot_time)).transpose())
                 .and_then(|_| Catalog::open(&shared.options.directory, key))
                 .and_then(|catalog| catalog.delete_old_backups(shared.options.kept_full_count))
-                .inspect_err(|error| shared.report_failure(error))
+                .inspect_err(|error| {
+                    if !error.is_cutover() {
+                        shared.report_failure(error)
+                    }
+                })
                 .is_ok()
         };
         let thread = thread::Builder::new().name("ramvault-backup".into()).spawn(run_thread);

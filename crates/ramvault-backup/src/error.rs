@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use ramvault::VolumeId;
+use ramvault::{InvalidArgument, Lifecycle, VolumeId};
 
 /// Why a backup could not be written, read or restored.
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +72,16 @@ impl BackupError {
 
     pub(crate) fn from_thread_failure(cause: io::Error) -> Self {
         Self::System(format!("cannot start a thread: {cause}"))
+    }
+
+    /// Returns whether the volume has retired for a successor, to which an online migration then hands over.
+    pub(crate) fn is_cutover(&self) -> bool {
+        matches!(
+            self,
+            Self::Volume(ramvault::Error::InvalidArgument(InvalidArgument::InactiveVolume {
+                lifecycle: Lifecycle::Retired { successor: Some(_) }
+            }))
+        )
     }
 
     /// Returns the defect of a refused backup.

@@ -224,11 +224,15 @@ fn a_stalled_export_delays_no_write_and_keeps_its_snapshot() {
 #[test]
 fn the_loop_follows_an_online_migration_with_a_chain_of_the_new_volume() {
     let (cluster, volume, mut store) = start_volume();
-    let backups = BackupLoop::start(&volume, create_options(&store)).unwrap();
+    // A backup is then open at almost any time.
+    let options = BackupOptions { interval: Duration::from_millis(1), ..create_options(&store) };
+    let backups = BackupLoop::start(&volume, options).unwrap();
     wait_for_backups(&backups, 2);
     let target = cluster.start_migration_target(CAPACITY);
     volume.migrate_to(&OnlineMigrationSpec::new(&target.credential, &target.addresses)).unwrap();
     volume.write(1, b"migrated").wait().unwrap();
+    wait_for_backups(&backups, 2);
+    assert_eq!(backups.get_status().failure_count, 0, "{:?}", backups.get_status());
     backups.stop().unwrap();
 
     // The same versions name other writes in the new volume.
