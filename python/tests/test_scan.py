@@ -1,9 +1,13 @@
 """Scans that fail or are abandoned."""
 
+import os
+import signal
+from collections.abc import Callable
+
 import pytest
 
 import ramvault
-from conftest import CAPACITY
+from conftest import CAPACITY, Cluster
 from ramvault import SectorWrite, Volume
 from test_server import wait_until
 
@@ -14,6 +18,22 @@ def test_a_failed_scan_never_passes_for_a_complete_one(volume: Volume) -> None:
     for _ in range(2):
         with pytest.raises(ramvault.UnavailableError):
             list(scan)
+
+
+def test_a_scan_fails_once_its_server_hangs(
+    cluster: Cluster, volume: Volume, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    describe: Callable[..., object] = volume.describe
+
+    def pause_server(**_: object) -> None:
+        monkeypatch.setattr(volume, "describe", describe)
+        cluster.servers[0].send_signal(signal.SIGSTOP)
+        os.waitpid(cluster.servers[0].pid, os.WUNTRACED)
+
+    # The pause follows the scan's own check of the server.
+    monkeypatch.setattr(volume, "describe", pause_server)
+    with pytest.raises(ramvault.UnavailableError, match="DEADLINE_EXCEEDED"):
+        volume.scan(timeout=0.2)
 
 
 def test_a_dropped_scan_frees_its_snapshot(volume: Volume) -> None:

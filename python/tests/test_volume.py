@@ -3,6 +3,7 @@
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 
@@ -99,6 +100,28 @@ def test_a_write_that_times_out_is_unknown_until_a_read_settles_it(cluster: Clus
     settled = volume.read(7)
     volume.write(8, b"a later commit")
     assert volume.read(7) == settled
+
+
+def test_writes_alone_keep_the_unsettled_tickets_bounded(
+    volume: Volume, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send_call, revoked_counts = volume._call, []
+
+    def lose_write_response(method: str, request: Any, *arguments: Any) -> Any:
+        response = send_call(method, request, *arguments)
+        if method == "Read":
+            revoked_counts.append(len(request.revoked_tickets))
+        if method == "Write":
+            raise ramvault.OutcomeUnknownError
+        return response
+
+    monkeypatch.setattr("ramvault.volume.MAX_UNSETTLED_TICKETS", 3)
+    monkeypatch.setattr(volume, "_call", lose_write_response)
+    for _ in range(8):
+        with pytest.raises(ramvault.OutcomeUnknownError):
+            volume.write(7, b"x")
+    volume.read(7)
+    assert revoked_counts == [3, 3, 2]
 
 
 def test_scans_during_transfers_have_exact_totals(volume: Volume) -> None:

@@ -1,5 +1,6 @@
 """The connection to a server."""
 
+import contextlib
 import os
 import random
 import threading
@@ -12,7 +13,14 @@ from typing import Self, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from ramvault.errors import ConflictError, OutcomeUnknownError, VolumeError, convert_error
+from ramvault.errors import (
+    ConflictError,
+    CorruptError,
+    OutcomeUnknownError,
+    UnavailableError,
+    VolumeError,
+    convert_error,
+)
 from ramvault.v1 import volume_pb2 as messages
 from ramvault.values import (
     Absence,
@@ -39,6 +47,8 @@ CHANNEL_OPTIONS = [
 ]
 MIN_CONFLICT_DELAY_S = 0.001
 MAX_CONFLICT_DELAY_S = 0.05
+# Each read carries them all, so a write that finds this many settles them first.
+MAX_UNSETTLED_TICKETS = 1024
 
 Response = TypeVar("Response", bound=Message)
 
@@ -54,7 +64,8 @@ class Volume:
         address = "unix:" + urllib.parse.quote(os.path.abspath(socket_path))
         self._channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
         self._lock = threading.Lock()
-        self._unsettled_tickets: list[messages.Ticket] = []
+        # Serialized, because a part of a message keeps the whole message alive.
+        self._unsettled_tickets: set[bytes] = set()
 
     def __enter__(self) -> Self:
         return self
@@ -96,7 +107,8 @@ class Volume:
     def write_batch(self, writes: Sequence[SectorWrite], *, timeout: float | None = None) -> Version:
         """Writes 1 to 64 distinct sectors, all or none."""
         deadline = self._compute_deadline(timeout)
-        request = messages.WriteRequest(writes=map(encode_write, writes), ticket=self._issue_ticket(deadline))
+        ticket = self._issue_ticket(writes[0].sector if writes else 0, deadline)
+        request = messages.WriteRequest(writes=map(encode_write, writes), ticket=ticket)
         return self._write("Write", request, deadline)
 
     def update(
@@ -145,22 +157,24 @@ class Volume:
             expected_version=encode_version(expected),
             data=data,
             discard=discard or None,
-            ticket=self._issue_ticket(deadline),
+            ticket=self._issue_ticket(sector, deadline),
         )
         return self._write("Accept", request, deadline)
 
-    def scan(self, since: Version | None = None) -> Scan:
-        """Takes a snapshot of all sectors, or of those changed since an earlier scan's version."""
+    def scan(self, since: Version | None = None, *, timeout: float | None = None) -> Scan:
+        """Takes a snapshot of all sectors, or of those changed since an earlier scan's version.
+
+        A scan may take any time. It fails within twice `timeout` once the server stops answering.
+        """
+        timeout = self.timeout if timeout is None else timeout
         # The stream has no deadline, so it must not wait for a server that is down.
-        self.describe()
+        self.describe(timeout=timeout)
         request = messages.ScanRequest(since=None if since is None else encode_version(since))
         responses = self._channel.unary_stream(
             SERVICE_PATH + "Scan", messages.ScanRequest.SerializeToString, messages.ScanResponse.FromString
         )(request)
-        try:
-            return Scan(decode_version(next(responses).snapshot_version), _ScanItems(responses))
-        except grpc.RpcError as failure:
-            raise convert_error(failure, is_write=False) from None
+        items = _ScanItems(self, responses, timeout)
+        return Scan(decode_version(items.receive_response().snapshot_version), items)
 
     def _compute_deadline(self, timeout: float | None) -> float:
         return time.monotonic() + (self.timeout if timeout is None else timeout)
@@ -178,7 +192,11 @@ class Volume:
         except grpc.RpcError as failure:
             raise convert_error(failure, is_write=is_write) from None
 
-    def _issue_ticket(self, deadline: float) -> messages.Ticket:
+    def _issue_ticket(self, sector: int, deadline: float) -> messages.Ticket:
+        if len(self._unsettled_tickets) >= MAX_UNSETTLED_TICKETS:
+            # The write may be the repair of `sector`.
+            with contextlib.suppress(CorruptError):
+                self._read(sector, messages.ReadRequest.MODE_INSPECT, deadline)
         request = messages.IssueTicketsRequest(count=1)
         return self._call("IssueTickets", request, messages.IssueTicketsResponse, deadline).tickets[0]
 
@@ -186,15 +204,21 @@ class Volume:
         self, sector: int, mode: messages.ReadRequest.Mode, deadline: float
     ) -> tuple[Sector, messages.Ticket]:
         with self._lock:
-            tickets = list(self._unsettled_tickets)
-        request = messages.ReadRequest(sector=sector, mode=mode, revoked_tickets=tickets)
-        response = self._call("Read", request, messages.ReadResponse, deadline)
-        if tickets:
-            with self._lock:
-                self._unsettled_tickets = [
-                    ticket for ticket in self._unsettled_tickets if ticket not in tickets
-                ]
+            tickets = self._unsettled_tickets.copy()
+        revoked_tickets = map(messages.Ticket.FromString, tickets)
+        request = messages.ReadRequest(sector=sector, mode=mode, revoked_tickets=revoked_tickets)
+        try:
+            response = self._call("Read", request, messages.ReadResponse, deadline)
+        except CorruptError:
+            # The server reads the sector only after it has settled the tickets.
+            self._remove_tickets(tickets)
+            raise
+        self._remove_tickets(tickets)
         return decode_sector(response.sector), response.ticket
+
+    def _remove_tickets(self, tickets: set[bytes]) -> None:
+        with self._lock:
+            self._unsettled_tickets -= tickets
 
     def _write(
         self, method: str, request: messages.WriteRequest | messages.AcceptRequest, deadline: float
@@ -205,10 +229,7 @@ class Volume:
             # An interrupted call, as by Ctrl-C, has an unknown outcome too.
             if isinstance(error, OutcomeUnknownError) or not isinstance(error, VolumeError):
                 with self._lock:
-                    # A copy, because a part of a message keeps the whole message alive.
-                    self._unsettled_tickets.append(
-                        messages.Ticket.FromString(request.ticket.SerializeToString())
-                    )
+                    self._unsettled_tickets.add(request.ticket.SerializeToString())
             raise
 
     def _try_update(
@@ -240,18 +261,40 @@ class Volume:
 class _ScanItems(Iterator[tuple[int, Sector | Absence]]):
     """Not a generator, which would end normally after an error. Dropping it cancels the call."""
 
-    def __init__(self, responses: Iterator[messages.ScanResponse]) -> None:
-        self._responses = responses
+    def __init__(
+        self, volume: Volume, responses: "grpc._CallIterator[messages.ScanResponse]", timeout: float
+    ) -> None:
+        self._volume, self._responses, self._timeout = volume, responses, timeout
+        self._silence_error: UnavailableError | None = None
         self._items: deque[messages.ScanItem] = deque()
 
     def __next__(self) -> tuple[int, Sector | Absence]:
-        try:
-            while not self._items:
-                self._items.extend(next(self._responses).items)
-        except grpc.RpcError as failure:
-            raise convert_error(failure, is_write=False) from None
+        while not self._items:
+            self._items.extend(self.receive_response().items)
         item = self._items.popleft()
         return item.sector, decode_sector(item.stored) if item.HasField("stored") else Absence(item.absence)
+
+    def receive_response(self) -> messages.ScanResponse:
+        has_ended = threading.Event()
+        threading.Thread(target=self._watch_server, args=[has_ended], daemon=True).start()
+        try:
+            return next(self._responses)
+        except grpc.RpcError as failure:
+            raise self._silence_error or convert_error(failure, is_write=False) from None
+        finally:
+            has_ended.set()
+
+    def _watch_server(self, has_ended: threading.Event) -> None:
+        """A late response alone is no failure: the server may pass millions of unchanged sectors."""
+        while not has_ended.wait(self._timeout):
+            try:
+                self._volume.describe(timeout=self._timeout)
+            except UnavailableError as error:
+                self._silence_error = error
+                self._responses.cancel()
+                return
+            except VolumeError:
+                continue
 
 
 class _RetryUpdateError(Exception):
