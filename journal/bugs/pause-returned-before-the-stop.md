@@ -9,3 +9,4 @@ No path was found by which `status` counts a stopped member as a voter, or by wh
 | The enclaves share the command's process group. If its shell exits during a pause, the kernel sends the group SIGHUP and SIGCONT, and under `nohup` all survive | By reading only | None. Start a background run with `setsid` |
 
 The failure did not recur in 13 shorter runs without the fix. The error now lists the members, whose roles tell a healed array from a wrong report.
+The fault also checks that each hidden member is still stopped, and names the second cause if one is not.

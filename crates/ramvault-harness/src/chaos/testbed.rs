@@ -54,6 +54,16 @@ impl PausedProcess {
         }
         Ok(paused_process)
     }
+
+    /// Fails if a signal from outside has resumed it, as the kernel's to a process group whose shell has exited.
+    pub fn check_still_paused(&self) -> Result<()> {
+        let pid = self.0.as_raw_nonzero().get() as u32;
+        ensure!(
+            !has_running_thread(pid),
+            "pid {pid} was resumed from outside; start a background run with setsid"
+        );
+        Ok(())
+    }
 }
 
 /// Returns whether a thread of `pid` is neither stopped nor dead.

@@ -95,7 +95,8 @@ impl FaultScript<'_> {
         paused_processes.extend(self.testbed.pause_members(array, &slots)?);
         let old_members: Vec<_> =
             slots.iter().map(|&slot| self.testbed.replace_member(array, slot)).collect::<Result<_>>()?;
-        self.recover_array(array)?;
+        let result = self.recover_array(array);
+        paused_processes.iter().try_for_each(PausedProcess::check_still_paused).and(result)?;
         self.testbed.wait_until_healthy(array)?;
         signer.insert(self.recorder.start_signer()?).wait_until_attached()?;
         self.sleep_randomly(100..400);
