@@ -144,7 +144,18 @@ fn a_paused_candidate_is_killed_once_its_successor_votes() {
 fn a_standby_takes_the_slot_of_a_paused_candidate_without_a_successor() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=2", "--refill-seconds=10"]);
     limit_memory(&hosts[6]);
+    let vote_entry = format!("slot={} role=Voter", list_slots(&cluster, "h6")[0]);
     let pid = pause_candidate(&cluster, &mut hosts[6]);
+    let has_voted = |host: &TestHost| {
+        std::fs::read_to_string(host.directory().get_log_path(&host.name)).unwrap().contains(&vote_entry)
+    };
+    wait_until("the standby votes", || {
+        // Read first, so that an exit after the vote is no failure.
+        let was_running = is_running(pid);
+        let has_voter = hosts[..6].iter().any(has_voted);
+        assert!(was_running || has_voter, "the candidate was ended before the standby voted");
+        has_voter
+    });
     assert!(cluster.wait_until_healthy().arrays[0].members.iter().all(|member| member.host != "h6"));
     // Its host may end it from the moment that the standby votes, and for no other cause.
     let read_log = || std::fs::read_to_string(hosts[6].directory().get_log_path("h6")).unwrap();
