@@ -30,7 +30,7 @@ A vacant or silent slot keeps its domain: its member may be alive, and its host 
 - A retired host can still refill its former slot if its domain has capacity. That adds redundancy, but the layout does not list the voter, and it may take the capacity of a standby.
 - Two slots that are down cannot trade two full domains, which takes three unfinished moves to plan. Admitting the first on the second's promise would list four members, one only silent. With 5 domains one always has capacity, so a `move` resolves it.
 - A host that misses a layout takes no slot of another domain until it has caught up (see below).
-- An upgraded volume has neither leases nor ids from the restart of its daemons until its last member of 0.3.0 has left. See [below](#the-upgrade-window).
+- An upgraded volume has no ids until its last member of 0.3.0 has left, so it still needs leases until then. See [below](#the-upgrade-window).
 
 ## Renamed domains
 
@@ -49,16 +49,39 @@ A new layout causes no seal: the record takes a generation only with a new name.
 
 The ids first waited for format 6, and so for `min_release`, which `--keep-min-release` postpones without a limit. Only members decide records, so an array now lists the ids as soon as all its members have one release. A joiner of another release removes them again.
 
-What remains needs an enclave of 0.3.0:
+The ids cannot cover an enclave of 0.3.0:
 
 | that enclave | why no member can refuse the fourth voter |
 |---|---|
 | votes | It proposes any joiner, and tells no domain. New members could only refuse its `Accept`. But an accepted record may be decided, so every later ballot must adopt it, and the refusal would seal the array for good |
 | asks to join | It tells no domain, so a retired host's enclave looks like that of a rollback, which `min_release` still has to admit. If its host runs 0.3.0 too, no code of this release runs there |
 
-Nor can a retired host of this release refrain: if it reaches no daemon, its history is that of an ordinary reboot ([the case](bugs/retired-host-renewed-its-own-lease.md) that was open in 0.3.0).
+I first concluded that no code could close that, because a retired host that reaches no daemon has the history of an ordinary reboot. That was wrong: both can wait. It also left this release below 0.3.0, whose leases it had deleted.
 
-**Possible, and not built.** Daemons could again grant leases during the window, which would stop a candidate that waits under a stopped daemon, or on a dropped standby. Commands could keep a retired host's capacity reserved, but five domains then cannot heal a dead machine.
+| option | verdict |
+|---|---|
+| Commands keep a retired host's capacity reserved until the arrays list the ids | No. It misses the hosts that 0.3.0 retired, and five domains could not heal a dead machine |
+| The leases of 0.3.0, unchanged | Not enough. A host granted those of its own slots without asking anyone ([the case](bugs/retired-host-renewed-its-own-lease.md) that was open in 0.3.0) |
+| **A lease for every enclave that the voters cannot check**, granted only while a majority of the layout's acceptors have accepted nothing later | Chosen. The replacement of a member that the host saw exit needs no confirmation, because the slot stays in its domain |
+| **A voter ignores an enclave without a domain whose release its own host's layout no longer names** | Chosen too. It tells a retired host of 0.3.0 from a rollback, which changes the layout first |
+
+"Cannot check" means that the enclave would change its slot's domain, and the record lacks that of any other slot. I first exempted format 6, and 6 of 6,000 seeds showed a record of that format without the domain of a member that had been silent. Another showed a majority seal that listed a candidate without a lease, so in that state it lists only ready ones.
+
+An enclave of 0.3.0 needs a lease from its start only if it is assigned as a standby. So the daemon assigns it as one, keeps it blank by calling the genesis's member dead, and sends the intended method in the next request.
+
+| the retired host's daemon | the array | 0.3.0 | now |
+|---|---|---|---|
+| This release, with either enclave | any | | No fourth voter (`check_retired_host_beside_old_enclaves`, which failed before) |
+| 0.3.0, with its enclave | upgraded, while `min_release` still admits 0.3.0 | | No fourth voter (`check_retired_old_host_beside_new_enclaves`, which failed before) |
+| 0.3.0, for a standby or a successor that has heard its incumbent | any | stopped by its lease | The same. An enclave of this release obeys that lease too |
+| 0.3.0, for its own former slot, while it reaches no daemon | has a voter of 0.3.0, or the layout names the retired host's release | a known issue | The same |
+
+**Why the last row stays.** Let that host's daemon and enclave, and 10 voters, run 0.3.0, as at the start of every upgrade. The enclave's `Join` and the whole seal then involve no code of this release, and no control request of 0.3.0 makes a voter refuse a joiner.
+With fewer old voters, one of them can still propose it, and the first table applies. If the layout names the host's release, its enclave is that of any host whose daemon is not upgraded yet, which must be able to join.
+The row ends for a host when its daemon is upgraded, and for a deployment with its last old voter, in the documented order.
+
+**Cost.** Only while an array has no ids: a rebooted host's slots stay down until daemons with most slots answer, and a join waits for the next check, every 250 ms, and one round trip. A slot without a lease counts as down after 3 s, so a standby starts.
+As in 0.3.0, a lease lasts 8 s. To outrun it, the retirement and a move into the freed capacity must both finish within 8 s of that host's last confirmation.
 
 ## The identity of a machine
 

@@ -170,6 +170,54 @@ check_move_of_hung_member() {
   erase_volume "$new" --force
 }
 
+# Returns once the hosts have the new daemon, the enclaves are still old, and h1 is dead and has no slot in the layout.
+retire_first_host() {
+  start_hosts "$old"
+  wait_until "$old" create --arrays 1 --sectors 64 --standbys 0 --enclave initial-enclave
+  upgrade_hosts "$new"
+  kill_host h1
+  "$new" move --from h1 --dead --timeout-seconds "$TIMEOUT_SECONDS"
+}
+
+# Usage: boot_retired_host RAMVAULT
+# h1 reaches no daemon, and the member of its former slot is dead. That slot must stay down until the daemons return.
+boot_retired_host() {
+  local name pid slot log_path=h1/hosts/h1/host.log
+  slot=$(jq '.arrays[0].members | map(.host) | index("h1")' h1/hosts/h1/state.json)
+  pid=$(query_status ".arrays[0].members[$slot].pid")
+  for name in "${host_names[@]:1}"; do
+    kill "${host_pids[$name]}"
+    wait "${host_pids[$name]}" || true
+  done
+  kill -KILL "$pid"
+  : >"$log_path"
+  start_host "$1" h1
+  wait_until grep --quiet assigned "$log_path"
+  # Longer than a lease. An enclave that may join does so within about 2 s.
+  sleep 12
+  if grep --quiet role=Voter "$log_path"; then fail_check "the retired host h1 has a voter"; fi
+  for name in "${host_names[@]:1}"; do
+    start_host "$new" "$name"
+  done
+  wait_until "$new" status
+}
+
+check_retired_host_beside_old_enclaves() {
+  retire_first_host
+  boot_retired_host "$new"
+  erase_volume "$new" --force
+}
+
+# The arrays still admit the old release, as the rollback shows.
+check_retired_old_host_beside_new_enclaves() {
+  retire_first_host
+  sign_enclave "$new" enclave-2 2
+  "$new" upgrade enclave-2 --keep-min-release --margin 2 --timeout-seconds "$TIMEOUT_SECONDS"
+  boot_retired_host "$old"
+  "$new" upgrade initial-enclave --margin 2 --timeout-seconds "$TIMEOUT_SECONDS"
+  erase_volume "$new" --force
+}
+
 # Usage: corrupt_cells PID
 # Overwrites part of one cell in each scrub range of 128. The table is the writable mapping that no core dump includes.
 corrupt_cells() {

@@ -54,6 +54,9 @@ pub enum Request {
         /// The host's failure domain. A local cluster has none.
         #[serde(default)]
         domain: Option<DomainId>,
+        /// Whether the host sends [`MemberRequest::RenewJoinLease`]. Under one that does not, no member needs a lease.
+        #[serde(default)]
+        supports_join_leases: bool,
     },
     /// Sets the number of threads that run members, before the first assignment. It is a power of two, by default 1,
     /// or 2 in a large enclave. More lanes refill faster, and each needs its own sessions and packets (`journal/shared-enclaves.md`).
@@ -123,6 +126,11 @@ pub enum MemberRequest {
     SurveyPeers(SlotSet),
     /// Limits a joiner's open ranges for 3 s; at 0 it requests none. Answered with [`Response::Status`].
     LimitRefill { range_count: u32 },
+    /// Lets the member ask to join until 8 s after the status that had this [`EnclaveStatus::lease_challenge`].
+    RenewJoinLease { challenge: Timestamp },
+    /// The lowest release that the layout gives a slot of the array. The member then proposes no enclave of a lower
+    /// release that tells no failure domain.
+    SetLayoutRelease(Release),
 }
 
 /// Everything that a member needs to serve one slot.
@@ -297,6 +305,9 @@ pub struct EnclaveStatus {
     /// A successor is ready, and the connected owner has not shown that it can reach that one.
     #[serde(default)]
     pub has_unreachable_successor: bool,
+    /// The enclave's time, while the member needs [`MemberRequest::RenewJoinLease`] to join.
+    #[serde(default)]
+    pub lease_challenge: Option<Timestamp>,
 }
 
 /// What is protected from being swapped to disk.

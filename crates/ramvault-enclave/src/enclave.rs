@@ -24,6 +24,7 @@ pub(crate) struct Enclave {
     evidence: Option<Evidence>,
     /// That of the last `Supervise`.
     domain: Option<DomainId>,
+    supports_join_leases: bool,
     members: MemberTable,
     /// See [`Request::GetBootKey`].
     boot_member_key: Option<NodeKey>,
@@ -57,6 +58,7 @@ impl Enclave {
             enclave_key: Arc::new(BootKey::generate()),
             evidence: None,
             domain: None,
+            supports_join_leases: false,
             members: MemberTable::default(),
             boot_member_key: None,
             lane_count: None,
@@ -144,15 +146,18 @@ impl Enclave {
     /// The caller exits after a successful `Exit`, and decides on an `Abort`.
     pub(crate) fn handle_request(&mut self, request: Request) -> Result<Response, RequestError> {
         match request {
-            Request::Supervise { domain, .. } => {
-                self.domain = domain;
-                if let Some(domain) = domain {
-                    self.post_to_all_lanes(move |lane, now| {
-                        lane.for_each_member(now, |member, _| {
-                            member.service.get_member_mut().set_domain(now, domain)
-                        })
-                    });
-                }
+            Request::Supervise { domain, supports_join_leases, .. } => {
+                (self.domain, self.supports_join_leases) = (domain, supports_join_leases);
+                self.post_to_all_lanes(move |lane, now| {
+                    lane.for_each_member(now, |member, _| {
+                        member.service.set_lease_support(supports_join_leases);
+                        match domain {
+                            Some(domain) => member.service.get_member_mut().set_domain(now, domain),
+                            // A daemon of release 0.3.0 would not report a rollback.
+                            None => member.service.set_layout_release(0),
+                        }
+                    })
+                });
             }
             Request::SetLaneCount(lane_count) => {
                 let is_valid = lane_count.is_power_of_two() && lane_count <= MAX_LANES;

@@ -183,7 +183,8 @@ fn answers_malformed_and_pipelined_requests_in_order_and_exits_at_end_of_file() 
 fn obeys_an_abort_only_behind_an_unanswered_status_request() {
     let mut array = start_unassigned_array(1000);
     let name = format!("ramvault-test-abort/{}", array.enclaves[0].process.id());
-    let request = Request::Supervise { socket_name: Some(name.clone()), domain: None };
+    let request =
+        Request::Supervise { socket_name: Some(name.clone()), domain: None, supports_join_leases: false };
     array.enclaves[0].control.call(&request, CONTROL_TIMEOUT).unwrap();
     array.assign_all_slots();
     let mut socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap();
@@ -205,7 +206,8 @@ fn an_enclave_that_resumes_with_a_queued_abort_replaces_no_member() {
     let incumbent = std::mem::replace(&mut array.enclaves[0], joiner);
     let joiner_pid = array.enclaves[0].process.id();
     let name = format!("ramvault-test-abort/{joiner_pid}");
-    let request = Request::Supervise { socket_name: Some(name.clone()), domain: None };
+    let request =
+        Request::Supervise { socket_name: Some(name.clone()), domain: None, supports_join_leases: false };
     array.enclaves[0].control.call(&request, CONTROL_TIMEOUT).unwrap();
     array.assign_slot(0);
     wait_with_timeout("the joiner reaches the voters", TIMEOUT, || {
@@ -255,7 +257,14 @@ fn closes_control_connections_beyond_the_limit() {
     let name = format!("ramvault-test-{}", enclave.process.id());
     enclave
         .control
-        .call(&Request::Supervise { socket_name: Some(name.clone()), domain: None }, CONTROL_TIMEOUT)
+        .call(
+            &Request::Supervise {
+                socket_name: Some(name.clone()),
+                domain: None,
+                supports_join_leases: false,
+            },
+            CONTROL_TIMEOUT,
+        )
         .unwrap();
     let address = SocketAddr::from_abstract_name(name).unwrap();
     let connect_client = || ControlClient::new(UnixStream::connect_addr(&address).unwrap());

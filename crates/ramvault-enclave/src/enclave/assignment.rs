@@ -40,6 +40,7 @@ impl Enclave {
         let setup =
             MemberSetup { genesis: genesis.clone(), identity, slot, memory, seed, config: member_config };
         let mut service = Service::new(setup, policy, now).map_err(create_error)?;
+        service.set_lease_support(self.supports_join_leases);
         self.domain.into_iter().for_each(|domain| service.get_member_mut().set_domain(now, domain));
         let profile = MemberProfile {
             identity,

@@ -173,6 +173,8 @@ impl LaneMember {
             MemberRequest::Recover(order) => {
                 member.request_recovery(now, &order).map_err(RequestError::InvalidRecoverOrder)?
             }
+            MemberRequest::RenewJoinLease { challenge } => self.service.renew_join_lease(now, challenge),
+            MemberRequest::SetLayoutRelease(release) => self.service.set_layout_release(release),
             MemberRequest::SurveyPeers(slots) => self.service.survey_peers(now, slots),
         }
         Ok(Response::Done)
@@ -206,6 +208,7 @@ impl LaneMember {
             is_port_blocked: false,
             can_test_successor: is_owner_connected,
             has_unreachable_successor: member.has_unreachable_successor(),
+            lease_challenge: self.service.needs_join_lease().then_some(now),
         }))
     }
 }

@@ -80,6 +80,11 @@ impl Acceptor {
         self.accepted.as_ref().map(|proposal| &*proposal.layout)
     }
 
+    /// False unless this acceptor is certain to have had no part in deciding a layout after `generation`.
+    pub fn has_accepted_nothing_after(&self, generation: u64) -> bool {
+        !self.is_recovering && self.base_generation + u64::from(self.accepted.is_some()) <= generation
+    }
+
     /// Forgets the votes on generations up to `generation`, which is decided.
     pub fn advance_generation(&mut self, generation: u64) {
         if generation > self.base_generation {

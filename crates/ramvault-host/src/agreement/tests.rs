@@ -139,3 +139,15 @@ fn a_vote_that_a_reinstallation_erases_during_its_ballot_decides_nothing() {
     }
     assert_eq!(*simulation.decisions.borrow(), BTreeSet::from([2]));
 }
+
+#[test]
+fn only_an_acceptor_without_a_later_vote_confirms_a_generation() {
+    let mut acceptor = Acceptor { base_generation: 4, ..Acceptor::default() };
+    let check_generations =
+        |acceptor: &Acceptor| [3, 4, 5].map(|generation| acceptor.has_accepted_nothing_after(generation));
+    assert_eq!(check_generations(&acceptor), [false, true, true]);
+    acceptor
+        .cast_vote(Phase::Accept(Proposal { ballot: Ballot::default(), layout: Arc::new(create_base()) }));
+    assert_eq!(check_generations(&acceptor), [false, false, true]);
+    assert_eq!(check_generations(&Acceptor::new_recovering()), [false; 3]);
+}

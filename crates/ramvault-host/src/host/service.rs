@@ -6,6 +6,7 @@ mod drained_peers;
 mod erased_volumes;
 mod healing;
 mod health;
+mod join_leases;
 mod layout_query;
 mod maintenance;
 mod replaced_members;
@@ -57,6 +58,7 @@ pub(super) struct Service {
     ip: IpAddr,
     reservation: reservation::MemoryReservation,
     healing: healing::Healing,
+    refused_leases: join_leases::RefusedLeases,
     sessions: Arc<sessions::Sessions>,
     layout: Mutex<Option<Arc<Layout>>>,
     /// What led to `layout`, for the hosts that a publication has not reached yet.
@@ -101,6 +103,7 @@ impl Service {
             health: Default::default(),
             reservation: Default::default(),
             healing: Default::default(),
+            refused_leases: Default::default(),
             sessions: sessions::Sessions::new(),
             parsed_deployment: Mutex::default(),
             layout: Mutex::default(),

@@ -5,6 +5,7 @@
 
 mod assignment;
 mod connection;
+mod join_lease;
 mod listeners;
 mod member;
 mod output;
@@ -72,6 +73,8 @@ struct State {
     /// When its last evidence was sent, by the clock that gave that its expiry.
     attestation_time: Option<UnixSeconds>,
     is_adopted: bool,
+    /// False in a local cluster.
+    has_domain: bool,
     /// False until an adopted shared enclave has listed its members and listeners.
     has_member_list: bool,
     /// An adopted enclave had published its members, and the digest of just those.
@@ -97,6 +100,11 @@ struct State {
 }
 
 impl State {
+    fn create_supervision(&mut self, socket_name: Option<String>, domain: Option<DomainId>) -> Request {
+        self.has_domain = domain.is_some();
+        Request::Supervise { socket_name, domain, supports_join_leases: self.has_domain }
+    }
+
     fn has_all_members(&self) -> bool {
         self.has_member_list || self.has_published_all_members
     }
@@ -154,7 +162,7 @@ impl Enclave {
     pub fn boot(&self, certificate: &ReleaseCertificate, listener: Listener, domain: Option<DomainId>) {
         let mut state = self.state.lock();
         (state.certificate, state.has_member_list) = (Some(certificate.clone()), true);
-        let request = Request::Supervise { socket_name: self.socket_name.clone(), domain };
+        let request = state.create_supervision(self.socket_name.clone(), domain);
         self.send_request(&mut state, RequestKind::Boot, &request);
         self.open_first_listener(&mut state, listener);
         self.request_first_list(&mut state);
@@ -170,7 +178,7 @@ impl Enclave {
         let enclave = Self::new(kind, label, address, Some(socket_name), process, (socket, log.into()));
         let mut state = enclave.state.lock();
         (state.is_adopted, state.silent_since) = (true, Some(Instant::now()));
-        let request = Request::Supervise { socket_name: None, domain };
+        let request = state.create_supervision(None, domain);
         state.connection.send_first_request(&enclave.socket, &request, enclave_log.as_fd());
         enclave.request_first_list(&mut state);
         match kind {
@@ -248,8 +256,9 @@ impl Enclave {
     }
 
     pub fn set_domain(&self, domain: DomainId) {
-        let request = Request::Supervise { socket_name: None, domain: Some(domain) };
-        self.send_request(&mut self.state.lock(), RequestKind::Other, &request);
+        let mut state = self.state.lock();
+        let request = state.create_supervision(None, Some(domain));
+        self.send_request(&mut state, RequestKind::Other, &request);
     }
 
     /// Gives an adopted enclave that of `certificates` with which it was started.

@@ -1,10 +1,12 @@
 //! A member between its sessions and its host: the rules that depend on either. Enclaves and the simulator run it.
 
+mod join_lease;
 mod survey;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use self::join_lease::JoinLease;
 use self::survey::PeerSurvey;
 pub use self::survey::{PeerAnswer, PeerView};
 use crate::message::Body;
@@ -59,6 +61,7 @@ pub struct Service {
     incumbent_join_segment: Option<Segment>,
     dead_members: Vec<NodeKey>,
     exited_members: Vec<NodeKey>,
+    join_lease: JoinLease,
     survey: PeerSurvey,
     outbox: VecDeque<Transmit>,
 }
@@ -79,6 +82,7 @@ impl Service {
             incumbent_join_segment: policy.incumbent.map(|(join_segment, _)| join_segment),
             dead_members: Vec::new(),
             exited_members: Vec::new(),
+            join_lease: JoinLease::default(),
             survey: PeerSurvey::default(),
             outbox: VecDeque::new(),
         };
@@ -129,6 +133,9 @@ impl Service {
         message: Message,
         sessions: &mut impl Sessions,
     ) {
+        if self.is_outdated_request(from, &message.body) {
+            return;
+        }
         if !self.member.record().is_owner(from.key()) {
             self.record_owner_activity(sessions);
         }
@@ -177,7 +184,8 @@ impl Service {
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         loop {
-            let transmit = self.outbox.pop_front().or_else(|| self.member.poll_transmit())?;
+            let mut transmit = self.outbox.pop_front().or_else(|| self.member.poll_transmit())?;
+            self.withhold_unleased_request(&mut transmit.message.body);
             // A signer would take `Blank` for the loss of the incumbent.
             if !(matches!(transmit.message.body, Body::Blank) && self.may_have_incumbent()) {
                 return Some(transmit);

@@ -133,6 +133,7 @@ impl Adversary {
     /// Tells an unlisted enclave which members of its slot have exited, or were declared dead.
     pub(super) fn report_exits(&self, cluster: &mut Cluster, node: NodeId) {
         if !cluster.is_alive(node)
+            || self.retired_nodes.contains(&node)
             || !matches!(cluster.get_member(node).role(), Role::Blank | Role::Prefilling)
         {
             return;

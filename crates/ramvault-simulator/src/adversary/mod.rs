@@ -118,6 +118,8 @@ pub(super) struct Adversary {
     flipped_bits: [usize; 3],
     leaving_members: Vec<NodeId>,
     candidates: Vec<NodeId>,
+    /// Enclaves on retired hosts of another domain, which get no lease and have seen no member exit.
+    retired_nodes: Vec<NodeId>,
     /// The release of the enclaves that the host starts.
     release: Release,
     losses: losses::Losses,
@@ -140,6 +142,7 @@ impl Adversary {
             flipped_bits: [0, 16, 32].map(|shift| usize::from((seed >> shift) as u16)),
             leaving_members: Vec::new(),
             candidates: Vec::new(),
+            retired_nodes: Vec::new(),
             release: scenario.cluster.initial_release + 1,
             losses: losses::Losses::default(),
             coverage: Coverage::from_names(&[

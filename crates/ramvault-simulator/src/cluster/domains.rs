@@ -1,5 +1,7 @@
 //! The failure domains of the simulated enclaves.
 
+use std::time::Duration;
+
 use ramvault_protocol::{DomainId, Release, Slot};
 
 use super::{Cluster, NodeId};
@@ -18,6 +20,29 @@ impl Cluster {
     pub fn set_layout_generation(&mut self, id: NodeId, generation: u64) {
         let domain = self.get_oracle(self.get_array(id)).domains[&id.get_key()].with_generation(generation);
         self.call_member(id, |member, now| member.set_domain(now, domain));
+    }
+
+    /// Gives a new enclave a host that grants leases. Other hosts are taken to have the newest layout, and to renew in time.
+    pub fn enable_join_leases(&mut self, id: NodeId) {
+        self.call_service(id, |service, _, _| service.set_lease_support(true));
+    }
+
+    /// `age` is the time since the host checked its layout.
+    pub fn renew_join_lease(&mut self, id: NodeId, age: Duration) {
+        self.call_service(id, |service, now, _| service.renew_join_lease(now, now.saturating_sub(age)));
+    }
+
+    pub fn needs_join_lease(&mut self, id: NodeId) -> bool {
+        let mut needs_lease = false;
+        self.call_service(id, |service, _, _| needs_lease = service.needs_join_lease());
+        needs_lease
+    }
+
+    /// Tells the present members of `array` the lowest release of their hosts' layout.
+    pub fn set_layout_release(&mut self, array: usize, release: Release) {
+        for id in self.get_members(array) {
+            self.call_service(id, |service, _, _| service.set_layout_release(release));
+        }
     }
 
     /// Puts a new enclave into the domain of its slot. The initial members fill one domain after the other.

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use ramvault_protocol::{PrefillKind, PrefillStage, RecordFormat, Release, Role, Slot, SlotSet};
 use ramvault_simulator::ReadValue::Written;
-use ramvault_simulator::{Corruption, FIRST_RELEASE, MessageKind, NodeId};
+use ramvault_simulator::{Cluster, ClusterConfig, Corruption, FIRST_RELEASE, MessageKind, NodeId};
 
 use crate::script::*;
+
+const LEASE_DURATION: Duration = Duration::from_secs(8);
 
 fn start_script() -> Script {
     let mut script = Script::start_with(|config| config.has_domains = true);
@@ -116,6 +118,17 @@ fn a_vacant_slot_keeps_its_capacity_for_its_own_domain() {
     script.resume_service(Written(V1));
 }
 
+/// Admitting the first would list four members in its domain (journal/failure-domains.md).
+#[test]
+#[should_panic(expected = "the slots stay down")]
+fn two_slots_that_are_down_exchange_two_full_domains() {
+    let mut script = start_script();
+    let nodes =
+        [(0, 1), (3, 0)].map(|(slot, domain_index)| replace_member(&mut script, slot, domain_index, None));
+    script.run_for(SETTLING_TIME);
+    assert_eq!(count_voters(&script, nodes), 2, "the slots stay down");
+}
+
 #[test]
 fn a_renamed_domain_keeps_its_members_and_its_limit() {
     let mut script = start_script();
@@ -176,6 +189,28 @@ fn a_majority_seal_lists_only_the_joiners_that_their_domain_has_capacity_for() {
     assert_eq!(count_voters(&script, nodes), 2);
 }
 
+/// The record lacks the domain of slot 2, whose member was silent in every seal, so domain 0 seems to have capacity.
+#[test]
+fn a_majority_seal_lists_no_candidate_without_a_lease() {
+    let mut cluster = Cluster::new(ClusterConfig { has_domains: true, ..ClusterConfig::new(10, 3) });
+    let members = cluster.get_members(0);
+    let isolation = cluster.isolate(&members[2..3]);
+    cluster.run_for(SETTLING_TIME);
+    assert!(cluster.get_record(0).format == RecordFormat::V6 && !cluster.has_all_domains(0));
+    cluster.kill(members[3]);
+    let node = cluster.start_candidate(0, 3, FIRST_RELEASE, PrefillKind::Standby);
+    cluster.set_domain(node, 0);
+    cluster.enable_join_leases(node);
+    cluster.run_for(SETTLING_TIME);
+    assert_eq!(cluster.get_prefill_status(node).unwrap().stage, PrefillStage::Ready);
+    members[4..7].iter().for_each(|&member| cluster.kill(member));
+    cluster.remove_rule(isolation);
+    cluster.run_for(SETTLING_TIME);
+    cluster.order_recovery(0, &members[3..7]);
+    cluster.wait_until("the majority seal ends", |cluster| cluster.get_record(0).majority_segment.0 > 0);
+    assert_eq!(cluster.get_record(0).find_slot(node.get_key()), None);
+}
+
 /// Starts an array whose `min_release` still admits `FIRST_RELEASE`.
 fn start_upgraded_array() -> Script {
     let mut script = Script::start_with(|config| {
@@ -221,14 +256,75 @@ fn an_upgraded_array_refuses_a_fourth_voter_before_it_refuses_the_old_release() 
     assert_refusal(&mut script, node);
 }
 
-/// A voter of protocol version 5 tells no domain, and proposes any joiner (journal/failure-domains.md).
-#[test]
-#[should_panic(expected = "domain limit")]
-fn an_array_with_a_voter_of_the_old_release_refuses_a_fourth_voter() {
+fn start_array_with_old_voter() -> Script {
     let mut script = start_upgraded_array();
     let node = replace_member_by_release(&mut script, 12, 4, FIRST_RELEASE);
     script.wait_until_role(node, Role::Voter);
-    let node = replace_member_by_release(&mut script, 3, 0, FIRST_RELEASE + 1);
+    script
+}
+
+/// The host of the new enclave is retired, so it confirms no layout, or did so too long ago.
+#[test]
+fn an_array_with_a_voter_of_the_old_release_gets_no_fourth_voter() {
+    for kind in [None, Some(PrefillKind::Standby), Some(PrefillKind::Successor)] {
+        let mut script = start_array_with_old_voter();
+        let node = replace_member(&mut script, 3, 0, kind);
+        script.enable_join_leases(node);
+        let segment = script.get_record(0).segment;
+        script.run_for(SETTLING_TIME + LEASE_DURATION);
+        script.renew_join_lease(node, LEASE_DURATION);
+        script.run_for(SETTLING_TIME);
+        assert_eq!((count_voters(&script, [node]), script.get_record(0).segment), (0, segment));
+        script.kill(node);
+
+        let node = replace_member(&mut script, 3, 1, kind);
+        script.enable_join_leases(node);
+        script.renew_join_lease(node, Duration::ZERO);
+        script.wait_until_role(node, Role::Voter);
+        script.resume_service(Written(V1));
+    }
+}
+
+#[test]
+fn an_enclave_needs_no_lease_if_the_voters_check_it_or_its_host_saw_the_member_exit() {
+    let mut script = start_upgraded_array();
+    let node = replace_member_by_release(&mut script, 3, 4, FIRST_RELEASE + 1);
+    script.enable_join_leases(node);
+    script.wait_until_role(node, Role::Voter);
+
+    let mut script = start_array_with_old_voter();
+    let node = script.restart_member(0, 3);
+    script.enable_join_leases(node);
+    script.wait_until_role(node, Role::Voter);
+}
+
+#[test]
+fn an_enclave_without_a_domain_joins_only_while_the_layout_names_its_release() {
+    for kind in [None, Some(PrefillKind::Standby)] {
+        let mut script = Script::start_with(|config| config.initial_release = FIRST_RELEASE + 1);
+        script.set_layout_release(0, FIRST_RELEASE + 1);
+        let member = script.initial_members[3];
+        script.kill(member);
+        let node = match kind {
+            Some(kind) => script.start_candidate(0, 3, FIRST_RELEASE, kind),
+            None => script.start_clone(0, 3, FIRST_RELEASE),
+        };
+        script.set_route(0, 3, node);
+        script.run_for(SETTLING_TIME);
+        assert_eq!(script.get_record(0).find_slot(node.get_key()), None);
+        script.set_layout_release(0, FIRST_RELEASE);
+        script.wait_until_role(node, Role::Voter);
+    }
+}
+
+/// A daemon of release 0.3.0 grants the leases of its own slots by its own layout (journal/failure-domains.md).
+#[test]
+#[should_panic(expected = "domain limit")]
+fn a_retired_daemon_of_the_old_release_adds_no_fourth_voter_beside_an_old_voter() {
+    let mut script = start_array_with_old_voter();
+    let node = replace_member_by_release(&mut script, 3, 0, FIRST_RELEASE);
+    script.enable_join_leases(node);
+    script.renew_join_lease(node, Duration::ZERO);
     assert_refusal(&mut script, node);
 }
 

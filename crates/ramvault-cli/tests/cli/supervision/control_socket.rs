@@ -27,7 +27,14 @@ fn name_socket(enclave: &mut Enclave) -> SocketAddr {
     let name = format!("ramvault-test/{}", hex::encode(enclave.key.0));
     enclave
         .control
-        .call(&Request::Supervise { socket_name: Some(name.clone()), domain: None }, CONTROL_TIMEOUT)
+        .call(
+            &Request::Supervise {
+                socket_name: Some(name.clone()),
+                domain: None,
+                supports_join_leases: false,
+            },
+            CONTROL_TIMEOUT,
+        )
         .unwrap();
     SocketAddr::from_abstract_name(name).unwrap()
 }

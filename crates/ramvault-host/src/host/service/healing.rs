@@ -47,7 +47,8 @@ impl Service {
 
     pub(super) fn create_activity_report(&self) -> Report {
         let survey = self.healing.survey.lock().clone();
-        Report { is_drained: self.is_drained(), slots: self.supervisor.list_activities(), survey }
+        let slots = self.refused_leases.mark_activities(self.supervisor.list_activities());
+        Report { is_drained: self.is_drained(), slots, survey }
     }
 
     /// Returns the slots for which this host runs an enclave, or would start one.

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ramvault_enclave::control::{Assignment, MemberRequest};
-use ramvault_protocol::{PrefillKind, Role, Slot};
+use ramvault_protocol::{NodeKey, PrefillKind, Release, Role, Slot};
 
 use super::connection::RequestKind;
+use super::join_lease::require_lease_from_start;
 use super::member::MemberIndex;
 use super::{Enclave, HostedMember, SpareAddress, State};
 use crate::ArrayLayout;
@@ -22,11 +23,17 @@ pub(super) struct AssignmentPlan {
     spare_address: Option<SocketAddr>,
     /// By slot, the addresses that the member has been told.
     sent_addresses: Vec<Option<SocketAddr>>,
+    /// The last [`MemberRequest::SetLayoutRelease`].
+    layout_release: Option<Release>,
 }
 
 impl AssignmentPlan {
     pub fn has_array(&self) -> bool {
         self.array.is_some()
+    }
+
+    pub fn has_seen_exit(&self, key: NodeKey) -> bool {
+        self.dead_members.as_ref().is_some_and(|members| members.exited_keys.contains(&key))
     }
 }
 
@@ -75,6 +82,7 @@ impl HostedMember {
             }
         }
         self.get_state_mut(state).plan.sent_addresses = sent_addresses;
+        enclave.send_layout_release(state, self.index, array);
     }
 
     /// Returns whether it started on a standby that is now the slot's own address, and voters refuse it because they
@@ -100,6 +108,23 @@ impl Enclave {
         address
     }
 
+    /// An enclave without a key has release 0.3.0, and would refuse the request.
+    fn send_layout_release(&self, state: &mut State, index: MemberIndex, array: &ArrayLayout) {
+        let release = array.members.iter().map(|member| member.certificate.release).min();
+        if let Some(release) = release.filter(|_| state.members[&index].plan.layout_release != release)
+            && state.has_domain
+            && state.enclave_key.is_some()
+            && self.send_member_request(
+                state,
+                index,
+                RequestKind::Other,
+                MemberRequest::SetLayoutRelease(release),
+            )
+        {
+            state.members.entry(index).and_modify(|member| member.plan.layout_release = Some(release));
+        }
+    }
+
     /// Does nothing until the member has its key and its array.
     pub(super) fn send_assignment(&self, state: &mut State, index: MemberIndex) {
         let member = &state.members[&index];
@@ -116,7 +141,7 @@ impl Enclave {
         {
             addresses[usize::from(slot)] = Some(address.into());
         }
-        let assignment = Assignment {
+        let mut assignment = Assignment {
             genesis: array.genesis.clone(),
             slot: Slot(slot),
             evidence: member.evidence.clone(),
@@ -142,6 +167,8 @@ impl Enclave {
             affinity.pin_process(self.pid());
             state.cpus = affinity.cpus.clone();
         }
+        let is_previous_release = state.has_domain && state.enclave_key.is_none();
+        let method_request = is_previous_release.then(|| require_lease_from_start(&mut assignment)).flatten();
         let request = MemberRequest::Assign(Box::new(assignment));
         if self.send_member_request(state, index, RequestKind::MemberStart(index), request) {
             state.members.entry(index).and_modify(|member| {
@@ -149,6 +176,10 @@ impl Enclave {
                 member.is_initial_member = array.genesis.create_first_record().find_slot(key).is_some();
                 member.plan.sent_addresses = array.members.iter().map(|peer| Some(peer.address)).collect();
             });
+            if let Some(request) = method_request {
+                self.send_member_request(state, index, RequestKind::MemberStart(index), request);
+            }
+            self.send_layout_release(state, index, &array);
         }
     }
 }

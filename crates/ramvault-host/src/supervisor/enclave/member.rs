@@ -9,7 +9,7 @@ use parking_lot::{MappedMutexGuard, MutexGuard};
 use ramvault_channel::{Evidence, MinReleaseOrder};
 use ramvault_control::FillProgress;
 use ramvault_enclave::control::{EnclaveStatus, MemberRequest, Request};
-use ramvault_protocol::{ArrayId, NodeKey, RecoverOrder, Role, SlotSet};
+use ramvault_protocol::{ArrayId, NodeKey, RecoverOrder, Role, SlotSet, Timestamp};
 
 use super::assignment::AssignmentPlan;
 use super::connection::RequestKind;
@@ -48,6 +48,8 @@ pub(super) struct MemberState {
     pub is_clone: bool,
     /// The last `LimitRefill`.
     refill_limit: Option<u32>,
+    /// The lowest challenge that gets the next `RenewJoinLease`.
+    pub lease_renewal_time: Timestamp,
     pub leave_request: Option<MemberRequest>,
     pub status: Option<(Instant, Box<EnclaveStatus>)>,
     pub proof: Option<Proof>,

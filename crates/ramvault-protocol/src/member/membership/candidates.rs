@@ -148,8 +148,11 @@ impl Member {
         }
         let has_capacity = self.has_domain_capacity(slot, domain);
         self.counters.domain_refusals += u64::from(!has_capacity);
+        // A candidate that needs a lease reports that it is ready only during one.
+        let may_be_listed =
+            stage >= PrefillStage::Ready || domain.is_none_or(|domain| self.can_check_domain(slot, domain));
         // A candidate behind `stable` may have erased shards, and exits at the reply.
-        if position.is_some_and(|position| position.frontier >= self.sequence.stable()) {
+        if may_be_listed && position.is_some_and(|position| position.frontier >= self.sequence.stable()) {
             self.add_filled_candidate(from, slot, domain, stage);
         }
         let is_accepted =

@@ -31,6 +31,25 @@ impl Member {
         self.record.domains.has_capacity(self.geometry, slot, domain)
     }
 
+    /// Returns whether the record shows if `domain` has capacity for `slot`. It lists no domain beside a member of protocol
+    /// version 5, nor that of a member that has been silent since.
+    pub(in crate::member) fn can_check_domain(&self, slot: Slot, domain: DomainId) -> bool {
+        let (domains, slots) = (&self.record.domains, (0..self.record.slots.len() as u8).map(Slot));
+        domains.has_domain(slot, Some(domain))
+            || slots.filter(|&other| other != slot).all(|other| domains.get_domain(other).is_some())
+    }
+
+    /// Returns whether the voters check this enclave's domain, or it replaces a member of its own host.
+    pub(crate) fn is_domain_limit_ensured(&self) -> bool {
+        self.membership.domain.is_some_and(|domain| self.can_check_domain(self.slot, domain))
+            || self.has_seen_incumbent_exit()
+    }
+
+    /// Returns the time of the last input.
+    pub(crate) fn get_time(&self) -> Timestamp {
+        self.now
+    }
+
     /// Returns whether the voters refuse this joiner or candidate because of its domain.
     pub(in crate::member) fn is_domain_full(&self) -> bool {
         !self.is_listed() && !self.has_domain_capacity(self.slot, self.membership.domain)

@@ -189,7 +189,13 @@ fn the_tables_of_an_enclave_share_one_budget() {
 fn a_later_host_finds_each_member_hears_of_its_end_and_ends_the_empty_enclave() {
     let mut enclave = SharedEnclave::start(2);
     let name = format!("ramvault-test-adoption/{}", enclave.process.id());
-    enclave.send_request(Request::Supervise { socket_name: Some(name.clone()), domain: None }).unwrap();
+    enclave
+        .send_request(Request::Supervise {
+            socket_name: Some(name.clone()),
+            domain: None,
+            supports_join_leases: false,
+        })
+        .unwrap();
     let members = [assign_initial_member(&mut enclave), assign_initial_member(&mut enclave)];
     let connect_socket =
         |name: &str| UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).unwrap());

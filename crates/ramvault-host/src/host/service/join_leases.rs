@@ -1,0 +1,76 @@
+//! Lets this host's members join an array that cannot check their failure domain, while its layout is the newest.
+//!
+//! That is the case only during an upgrade from release 0.3.0 (`journal/failure-domains.md`).
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use ramvault_control::{SlotActivity, Stage};
+
+use super::Service;
+use super::synchronization::PEER_TIMEOUT;
+use crate::agreement::{Acceptor, is_acceptor, is_majority};
+use crate::control::{Request, query_hosts};
+use crate::{Layout, SlotId};
+
+/// Outlasts the publication of a new layout, during which the older one is not confirmed.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Since when each slot's lease has been refused.
+#[derive(Default)]
+pub(super) struct RefusedLeases(Mutex<BTreeMap<SlotId, Instant>>);
+
+impl RefusedLeases {
+    fn set_slots(&self, slots: impl Iterator<Item = SlotId>) {
+        let mut times = self.0.lock();
+        let record_refusal = |id: SlotId| {
+            tracing::warn!(array = id.array, slot = id.slot, "no lease to join: the layout is not confirmed");
+            Instant::now()
+        };
+        *times =
+            slots.map(|id| (id, times.get(&id).copied().unwrap_or_else(|| record_refusal(id)))).collect();
+    }
+
+    /// Makes a slot that waits for its lease count as down, so that another host's standby starts.
+    pub fn mark_activities(&self, mut activities: Vec<SlotActivity>) -> Vec<SlotActivity> {
+        let times = self.0.lock();
+        for activity in activities.iter_mut().filter(|activity| !activity.stage.is_member()) {
+            if times.get(&activity.id).is_some_and(|time| time.elapsed() >= REFUSAL_TIMEOUT) {
+                activity.stage = Stage::Stalled;
+                activity.responsive_stage = activity.responsive_stage.and(Some(Stage::Stalled));
+            }
+        }
+        activities
+    }
+}
+
+impl Service {
+    pub fn renew_join_leases(&self) {
+        // Read first, so that each lease starts before the check that permits it.
+        let mut requests = self.supervisor.list_lease_requests();
+        requests
+            .extract_if(.., |request| request.is_local_replacement)
+            .for_each(|request| request.grant_lease());
+        if let Some(layout) = self.get_layout().filter(|_| !requests.is_empty()) {
+            let own_slots = self.list_own_slots(&layout);
+            requests.retain(|request| own_slots.contains(&request.id));
+            if self.is_layout_newest(&layout) {
+                requests.drain(..).for_each(|request| request.grant_lease());
+            }
+        }
+        self.refused_leases.set_slots(requests.iter().map(|request| request.id));
+    }
+
+    /// A majority of the acceptors intersects each one that has decided a later generation.
+    fn is_layout_newest(&self, layout: &Layout) -> bool {
+        let clients = self.create_peer_clients(|name| is_acceptor(layout, name));
+        let results = query_hosts(clients, PEER_TIMEOUT, |client| {
+            Ok((client.host.name.clone(), client.send_request::<Acceptor>(Request::GetVotes)?))
+        });
+        let own_votes = (self.config.name.clone(), self.acceptor.lock().clone());
+        let mut answers = Vec::from_iter(results.into_iter().flatten().chain([own_votes]));
+        answers.retain(|(_, acceptor)| acceptor.has_accepted_nothing_after(layout.generation));
+        is_majority(layout, answers.iter().map(|(name, _)| name.as_str()))
+    }
+}
