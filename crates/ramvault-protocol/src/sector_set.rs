@@ -1,69 +1,38 @@
 //! A set of sectors that can hold a whole array or volume, so that none is ever forgotten for lack of capacity.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use roaring::RoaringBitmap;
 
 use crate::SectorIndex;
 
-/// A sparse bitmap. It takes no memory while empty, and less than half a byte per possible sector.
+/// It takes no memory until the first insertion, and about one bit per possible sector at most.
 #[derive(Clone, Default)]
-pub(crate) struct SectorSet {
-    /// No word is 0.
-    words: BTreeMap<u32, u64>,
-    count: usize,
-}
-
-/// Returns the index of the sector's word, and its mask there.
-fn locate_bit(sector: SectorIndex) -> (u32, u64) {
-    (sector.0 / u64::BITS, 1 << (sector.0 % u64::BITS))
-}
-
-fn iter_word((&index, &word): (&u32, &u64)) -> impl Iterator<Item = SectorIndex> + use<> {
-    (0..u64::BITS)
-        .filter(move |bit| word >> bit & 1 == 1)
-        .map(move |bit| SectorIndex(index * u64::BITS + bit))
-}
+pub(crate) struct SectorSet(RoaringBitmap);
 
 impl SectorSet {
     pub fn len(&self) -> usize {
-        self.count
+        self.0.len() as usize
     }
 
     pub fn is_empty(&self) -> bool {
-        self.count == 0
+        self.0.is_empty()
     }
 
     pub fn contains(&self, sector: SectorIndex) -> bool {
-        let (index, mask) = locate_bit(sector);
-        self.words.get(&index).is_some_and(|word| word & mask != 0)
+        self.0.contains(sector.0)
     }
 
     /// Returns true if `sector` was not in the set.
     pub fn insert(&mut self, sector: SectorIndex) -> bool {
-        let (index, mask) = locate_bit(sector);
-        let word = self.words.entry(index).or_default();
-        let is_new = *word & mask == 0;
-        *word |= mask;
-        self.count += usize::from(is_new);
-        is_new
+        self.0.insert(sector.0)
     }
 
     pub fn remove(&mut self, sector: SectorIndex) {
-        let (index, mask) = locate_bit(sector);
-        if let Entry::Occupied(mut entry) = self.words.entry(index) {
-            self.count -= usize::from(entry.get() & mask != 0);
-            *entry.get_mut() &= !mask;
-            if *entry.get() == 0 {
-                entry.remove();
-            }
-        }
+        self.0.remove(sector.0);
     }
 
     /// Returns every sector once, in ascending order from `first` and then from 0.
     pub fn iter_from(&self, first: SectorIndex) -> impl Iterator<Item = SectorIndex> {
-        let (index, _) = locate_bit(first);
-        let upper = self.words.range(index..).flat_map(iter_word).filter(move |&sector| sector >= first);
-        upper.chain(self.words.range(..=index).flat_map(iter_word).filter(move |&sector| sector < first))
+        self.0.range(first.0..).chain(self.0.range(..first.0)).map(SectorIndex)
     }
 }
 
@@ -95,6 +64,6 @@ mod tests {
             );
         }
         expected.into_iter().for_each(|sector| actual.remove(sector));
-        assert!(actual.is_empty() && actual.words.is_empty());
+        assert!(actual.is_empty());
     }
 }
