@@ -4,23 +4,12 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use procfs_core::FromBufRead;
+use procfs_core::process::{MemoryMap, MemoryMaps, VmFlags};
 use ramvault_codec::Geometry;
 use ramvault_protocol::{CellLayout, SectorIndex};
-
-/// A mapping of `/proc/PID/smaps`.
-struct Mapping {
-    addresses: Range<u64>,
-    flags: String,
-}
-
-impl Mapping {
-    fn has_flag(&self, flag: &str) -> bool {
-        self.flags.split_whitespace().any(|candidate| candidate == flag)
-    }
-}
 
 pub struct EnclaveMemory {
     pid: u32,
@@ -33,10 +22,12 @@ impl EnclaveMemory {
     /// Fails with `PermissionDenied` without `CAP_SYS_PTRACE`, and with `NotFound` before the enclave has a table.
     pub fn open(pid: u32, geometry: Geometry) -> io::Result<Self> {
         // The table is the only writable mapping that is excluded from core dumps.
-        let table = list_writable_mappings(pid)?.into_iter().find(|mapping| mapping.has_flag("dd"));
+        let table = list_writable_mappings(pid)?
+            .into_iter()
+            .find(|mapping| mapping.extension.vm_flags.contains(VmFlags::DD));
         let table = table
             .ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, format!("pid {pid} has no table")))?;
-        Self::open_table(pid, geometry, table.addresses.start)
+        Self::open_table(pid, geometry, table.address.0)
     }
 
     /// Like `open`, for one of an enclave's tables. `table_address` is in its member's status.
@@ -59,9 +50,9 @@ impl EnclaveMemory {
 
     /// Returns a copy of each writable mapping: the table, the heap with its free chunks, and the stacks.
     pub fn dump_writable_memory(&self) -> io::Result<Vec<Vec<u8>>> {
-        let read_mapping = |Mapping { addresses, .. }| {
-            let mut bytes = vec![0; (addresses.end - addresses.start) as usize];
-            self.file.read_exact_at(&mut bytes, addresses.start).map(|()| bytes)
+        let read_mapping = |MemoryMap { address: (start, end), .. }| {
+            let mut bytes = vec![0; (end - start) as usize];
+            self.file.read_exact_at(&mut bytes, start).map(|()| bytes)
         };
         list_writable_mappings(self.pid)?.into_iter().map(read_mapping).collect()
     }
@@ -71,18 +62,8 @@ impl EnclaveMemory {
     }
 }
 
-fn list_writable_mappings(pid: u32) -> io::Result<Vec<Mapping>> {
-    let mut mappings = Vec::new();
-    let mut addresses = 0..0;
-    for line in fs::read_to_string(format!("/proc/{pid}/smaps"))?.lines() {
-        if let Some(flags) = line.strip_prefix("VmFlags:") {
-            mappings.push(Mapping { addresses: addresses.clone(), flags: flags.to_owned() });
-        } else if let Some((start, end)) = line.split(' ').next().and_then(|range| range.split_once('-'))
-            && let [Ok(start), Ok(end)] = [start, end].map(|address| u64::from_str_radix(address, 16))
-        {
-            addresses = start..end;
-        }
-    }
-    mappings.retain(|mapping| mapping.has_flag("wr"));
-    Ok(mappings)
+fn list_writable_mappings(pid: u32) -> io::Result<Vec<MemoryMap>> {
+    let text = fs::read(format!("/proc/{pid}/smaps"))?;
+    let mappings = MemoryMaps::from_buf_read(&text[..]).map_err(io::Error::other)?;
+    Ok(mappings.into_iter().filter(|mapping| mapping.extension.vm_flags.contains(VmFlags::WR)).collect())
 }

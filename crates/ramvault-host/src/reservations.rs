@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use self::locks::{LockListing, compute_directory_tag};
 pub(crate) use self::locks::{LockedAmounts, ReservationLocks, compute_volume_tag};
 use crate::ClusterDirectory;
-use crate::system::get_anonymous_bytes;
+use crate::system::{get_anonymous_bytes, get_data_bytes};
 
 /// Followed by `VOLUME/RANDOM_ID-PID-DIRECTORY_HASH/BYTES`.
 const NAME_PREFIX: &str = "ramvault-reservation/";
@@ -114,9 +114,7 @@ fn create_charge(pid: Option<u32>, bytes: u64) -> CgroupCharge {
 
 /// The table is mapped whole when the enclave is assigned, so the size of its data bounds its plan.
 fn estimate_unused_bytes(pid: u32) -> Option<u64> {
-    let text = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
-    let data_bytes = text.split(' ').nth(5)?.parse::<u64>().ok()? * rustix::param::page_size() as u64;
-    Some((MAX_PLAN_TO_TABLE_RATIO * data_bytes).saturating_sub(get_anonymous_bytes(pid)?))
+    Some((MAX_PLAN_TO_TABLE_RATIO * get_data_bytes(pid)?).saturating_sub(get_anonymous_bytes(pid)?))
 }
 
 /// Returns the bytes by volume and publisher, in the network namespace of `pid`.

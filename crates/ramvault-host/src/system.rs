@@ -10,6 +10,8 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use procfs_core::FromRead;
+use procfs_core::process::StatM;
 use rustix::process::{
     Resource, Rlimit, getpid, getpriority_process, getrlimit, setpriority_process, setrlimit,
 };
@@ -151,16 +153,24 @@ pub(crate) fn query_program(path: &Path, arguments: &[&str]) -> Result<Option<St
     Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned()))
 }
 
+/// Converts the number of pages that `count_pages` takes from `/proc/PID/statm`.
+fn read_memory_bytes(pid: u32, count_pages: impl FnOnce(StatM) -> u64) -> Option<u64> {
+    let sizes = StatM::from_file(format!("/proc/{pid}/statm")).ok()?;
+    Some(count_pages(sizes) * rustix::param::page_size() as u64)
+}
+
 pub(crate) fn get_resident_bytes(pid: u32) -> Option<u64> {
-    let text = std::fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
-    Some(text.split(' ').nth(1)?.parse::<u64>().ok()? * rustix::param::page_size() as u64)
+    read_memory_bytes(pid, |sizes| sizes.resident)
 }
 
 /// Omits the code, which enclaves share.
 pub(crate) fn get_anonymous_bytes(pid: u32) -> Option<u64> {
-    let text = std::fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
-    let read_page_count = |index| text.split(' ').nth(index)?.parse::<u64>().ok();
-    Some(read_page_count(1)?.saturating_sub(read_page_count(2)?) * rustix::param::page_size() as u64)
+    read_memory_bytes(pid, |sizes| sizes.resident.saturating_sub(sizes.shared))
+}
+
+/// Includes the mapped pages that are not resident yet.
+pub(crate) fn get_data_bytes(pid: u32) -> Option<u64> {
+    read_memory_bytes(pid, |sizes| sizes.data)
 }
 
 /// Returns the CPU time of a process, which may be a zombie. `/proc/PID/stat` counts 10 ms ticks,
