@@ -31,6 +31,7 @@ mod nbd;
 mod output;
 mod private_socket;
 mod progress;
+mod sector_listing;
 mod standard_streams;
 mod status_view;
 mod stop_signal;
