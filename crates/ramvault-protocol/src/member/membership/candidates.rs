@@ -17,18 +17,18 @@ pub(in crate::member) struct Candidate {
     pub identity: Identity,
     pub slot: Slot,
     pub domain: Option<DomainId>,
-    /// This member reports no `applied` above it. It starts at or above every earlier report.
+    /// This member reports no `applied` above `hold`, which starts at or above every earlier report.
     hold: Version,
     /// The highest `applied` that the candidate has reported.
     applied: Option<Version>,
     /// The latest stage that the candidate has reported in this segment.
     stage: PrefillStage,
-    /// The version at which it began, and the first range that it still needs.
+    /// The version at which the candidate began to fill, and the first range that it still needs.
     base: Option<Version>,
     first_needed_range: u32,
-    /// The hold ends with it.
+    /// `hold` ends with this lease, unless the member is sealed.
     lease: Lease,
-    /// Its `applied` can stand still while it copies a long log.
+    /// The candidate's highest `frontier`. It rises during the copy of a long log, while `applied` can stand still.
     frontier: Option<Version>,
     /// When `frontier` last rose, or `hold` had reached this member's `applied`.
     progress_time: Timestamp,
@@ -81,7 +81,7 @@ impl Candidates {
         self.0.iter().map(|candidate| candidate.hold).min()
     }
 
-    /// A decoder's sources must have applied this, so that one decode serves every candidate.
+    /// A decoder's sources must have applied the returned version, so that one decode serves every candidate.
     pub fn find_highest_base(&self) -> Option<Version> {
         self.0.iter().filter_map(|candidate| candidate.base).max()
     }
@@ -212,7 +212,7 @@ impl Member {
             if candidate.hold >= self.sequence.applied() {
                 candidate.hold_time = self.now;
             }
-            // One that the writer outruns blocks erasure until it has filled, which only planned work may cost.
+            // A successor that the writer outruns blocks erasure until it has filled, which only planned work may cost.
             let is_outrun = !is_awaited && candidate.hold_time + HOLD_LIFETIME <= self.now;
             is_stuck = slot == self.slot && (is_outrun || candidate.progress_time + timeout <= self.now);
         }

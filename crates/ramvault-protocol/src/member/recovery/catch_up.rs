@@ -41,7 +41,7 @@ pub(in crate::member) struct Reply {
 }
 
 impl Reply {
-    /// Returns how far the peer holds the log after `after`. One with a sector of unknown version lists none of it,
+    /// Returns how far the peer holds the log after `after`. A peer with a sector of unknown version lists no write,
     /// and a repair then gets its shards of the committed writes.
     pub fn get_held_version(&self, after: Version) -> Version {
         if self.through > after { self.through } else { self.protected.min(self.commit) }
@@ -109,14 +109,14 @@ pub(super) struct CatchUp {
     suppliers: SlotSet,
     /// How long the first reply to the last request took.
     latency: Duration,
-    /// No request is repeated before this, because more answers are probably queued behind the last large one.
+    /// No request is repeated before this time, because more answers are probably queued behind the last large one.
     retry_hold_until: Timestamp,
     /// The oldest entry without spares, and when the member stops waiting for `stable` to pass it.
     spare_timer: Option<(Version, Timestamp)>,
     spares_needed_through: Version,
     /// Set once a forced level of this segment has stored a write without shards.
     pub position_before_force: Option<LogPosition>,
-    /// They last for all parts of a gap.
+    /// The lists last for all parts of a gap.
     pub unknown_sector_lists: UnknownSectorLists,
 }
 

@@ -41,7 +41,7 @@ impl Holds {
 pub(super) struct Repair {
     /// Damaged sectors that a source may still supply.
     pending: SectorSet,
-    /// The other damaged sectors. They are retried while none is pending.
+    /// The damaged sectors that have a [`LossProof`]. They are retried while `pending` is empty.
     lost: SectorSet,
     holds: Holds,
     /// The writes that catch-up stored without a primary or without a spare. A new record keeps the committed ones,
@@ -55,7 +55,7 @@ pub(super) struct Repair {
     recovered: SectorSet,
     /// Rises whenever a shard that a peer may have seen lacking, and that this member then had, is lacking again.
     pub recurrence_count: u64,
-    /// What the last gather found, for the next one to confirm.
+    /// The shortages that the last gather found, for the next gather to confirm.
     shortages: Vec<Shortage>,
     /// Rotates through the sectors, so that undecodable ones do not starve the others.
     next_sector: SectorIndex,

@@ -17,9 +17,9 @@ pub(super) struct SuspectShards {
     hinted: SectorSet,
     /// For each other slot, the sectors that its present member has repaired after a hint.
     peer_hinted: BTreeMap<Slot, SectorSet>,
-    /// For each candidate for such a slot, those that it has not begun to repair.
+    /// For each candidate for another slot, the sectors of `peer_hinted` that it has not begun to repair.
     peer_unconfirmed: BTreeMap<(Slot, NodeKey), SectorSet>,
-    /// For each successor, those that it has not begun to repair.
+    /// For each successor, the sectors of `hinted` that it has not begun to repair.
     unconfirmed: BTreeMap<NodeKey, SectorSet>,
 }
 

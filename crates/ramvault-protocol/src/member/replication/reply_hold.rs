@@ -14,9 +14,9 @@ const MAX_BLOCKING_TIME: Duration = Duration::from_secs(3);
 /// Each version is a [`Message::get_shard_version`](crate::Message::get_shard_version).
 #[derive(Default)]
 pub(super) struct ReplyHold {
-    /// That of the oldest reply since the outbox was last empty.
+    /// The version of the oldest reply since the outbox was last empty.
     pub outbox_version: Option<Version>,
-    /// That of the oldest reply in the transport's queues.
+    /// The version of the oldest reply in the transport's queues.
     queued_version: Option<Version>,
     /// Since when `queued_version` has been unchanged and below `applied`.
     blocking_since: Option<Timestamp>,

@@ -12,7 +12,7 @@ pub(in crate::member) struct Sequence {
     last: Version,
     /// Every entry at or below `frontier` was stored, or skipped by catch-up.
     frontier: Version,
-    /// The writes that supersede the skipped ones are at or below this, so `last` waits for it.
+    /// The writes that supersede the skipped ones are at or below `skip_barrier`, so `last` waits until `frontier` reaches it.
     skip_barrier: Version,
     /// The first and last sequence number of each run of entries beyond the gap after `frontier`.
     runs: BTreeMap<Version, Version>,

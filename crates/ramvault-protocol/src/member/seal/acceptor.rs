@@ -28,7 +28,7 @@ pub(super) struct Acceptor {
     /// From the `Prepare` of the highest ballot.
     round_trip: Option<(Ballot, Duration)>,
     pub sealed_since: Option<Timestamp>,
-    /// Waits for catch-up to reach its `start`.
+    /// The request that waits for catch-up to reach `LevelRequest::start`.
     pub level_request: Option<LevelRequest>,
     /// The ballot that is leveling, and since when.
     leveling: Option<(Ballot, Timestamp)>,
@@ -63,7 +63,7 @@ impl Member {
         true
     }
 
-    /// Returns what the proposer of the promised ballot has announced, unless that is this member.
+    /// Returns the round trip that the proposer of the promised ballot has announced, or 0 for this member's own ballot.
     pub(super) fn get_promised_round_trip(&self) -> Duration {
         let is_promised = |&(ballot, _): &(Ballot, _)| {
             Some(ballot) == self.seal.acceptor.promised && ballot.proposer != self.slot
@@ -112,7 +112,7 @@ impl Member {
         }
     }
 
-    /// The failures only delay what `proof` permits.
+    /// Only `proof` permits a forced level. `level_failure_count` merely delays it.
     pub(super) fn should_force_level(&self, proof: Option<PromiseProof>) -> bool {
         proof.is_some() && self.has_stalled_level()
     }

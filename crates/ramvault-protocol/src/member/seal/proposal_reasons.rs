@@ -23,7 +23,7 @@ struct JoinRequest {
     joiner: Identity,
     domain: Option<DomainId>,
     replaces: Segment,
-    /// How many undamaged voters must remain. It is 0 without a margin, and for a vacant slot.
+    /// How many undamaged voters must remain. 0 for a join without a margin, and for a vacant slot.
     required_count: usize,
     lease: Lease,
 }
@@ -55,7 +55,7 @@ pub(super) struct Reasons {
     /// Whether the record lacks this member's current domain.
     pub has_domain_update: bool,
     min_release: Option<Release>,
-    /// When the oldest of them arrived.
+    /// When the oldest request arrived.
     since: Option<Timestamp>,
 }
 
@@ -100,7 +100,7 @@ impl Reasons {
         self.since = (self.has_request() || self.leave.is_some()).then_some(now);
     }
 
-    /// A request to leave does not count, because the probe may refuse it and yet it stays.
+    /// Ignores `leave`, which stays set even after a probe has refused the leave.
     fn has_request(&self) -> bool {
         self.owner.is_some()
             || self.lifecycle.is_some()
@@ -115,14 +115,14 @@ impl Reasons {
 /// What the voters answered to a probe.
 #[derive(Clone, Default)]
 pub(in crate::member) struct ProbeResult {
-    /// Every member that answered, voter or not. None of them is replaced.
+    /// Every member that answered, voter or not. The next record replaces no member in `answered`.
     pub answered: SlotSet,
     pub voters: SlotSet,
     pub undamaged_voters: SlotSet,
     pub writer_silent_voters: SlotSet,
     /// From the promises that followed the probe.
     pub domains: SlotDomains,
-    /// Whether the others had `probe_timeout` to answer.
+    /// Whether the members outside `answered` had `probe_timeout` to answer.
     pub has_waited: bool,
 }
 
@@ -176,7 +176,7 @@ impl Member {
     }
 
     /// Asks for a record with `min_release`. The caller has checked the release key's signature.
-    /// It is ignored while a member of the current record runs an older release.
+    /// The request is ignored while a member of the current record runs an older release.
     pub fn request_min_release(&mut self, now: Timestamp, min_release: Release) {
         self.now = now;
         let is_satisfied = self.record.iter_members().all(|(_, member)| member.release >= min_release);

@@ -48,7 +48,7 @@ enum Phase {
         ballot: Ballot,
         record: Arc<Record>,
         is_forced: bool,
-        /// Their answers do not count, because their shards end with this record.
+        /// These slots do not count toward the quorum, because `record` ends their shards.
         removed_slots: SlotSet,
     },
     /// The forced level of a majority seal, or of an adopted record of one.
@@ -56,7 +56,7 @@ enum Phase {
         ballot: Ballot,
         record: Arc<Record>,
         promisers: SlotSet,
-        /// An answer from one of them ends the ballot, because its shards may complete a read quorum.
+        /// An answer from one of these slots ends `ballot`, because that slot's shards may complete a read quorum.
         removed_slots: SlotSet,
     },
     /// Counts the margin of a leave again, because the level reads cells and so may have detected damage.
@@ -100,7 +100,7 @@ impl Proposal {
 pub(super) struct Proposer {
     /// Boxed, because an inline `None` can keep stale stack bytes, and so a fragment of a shard.
     proposal: Option<Box<Proposal>>,
-    /// No proposal starts before this, so that another proposer can finish.
+    /// No proposal starts before this time, so that another proposer can finish.
     pub hold_until: Timestamp,
     failure_count: u32,
     highest_round: u64,
@@ -374,7 +374,7 @@ impl Member {
                 let backoff = self.config.orphan_timeout / 4;
                 self.seal.proposer.hold_until = self.now + backoff + self.draw_jitter(backoff);
             }
-            // It may have been decided, so it is adopted even if it keeps dead members. Another seal then follows.
+            // `record` may have been decided, so this ballot adopts it even with dead members. Another seal then follows.
             Phase::Prepare { ballot, adopted: Some((_, record)), is_majority_seal, .. }
                 if is_majority_seal || record.is_from_majority_seal() =>
             {
@@ -399,7 +399,7 @@ impl Member {
             Phase::Prepare { ballot, adopted: Some(accepted), .. } => {
                 self.counters.adopted_records += 1;
                 let proof = PromiseProof::from_accepted_record(&accepted);
-                // It was leveled before it was accepted, and a read quorum may now have to include a removed member.
+                // `accepted` was leveled before any voter accepted it, and a read quorum may now have to include a removed member.
                 self.start_level(ballot, accepted.1, Some(proof), SlotSet::default());
             }
             Phase::Prepare { ballot, probe, positions, undamaged_promises, adopted: None, .. } => {
@@ -479,7 +479,7 @@ impl Member {
     fn is_phase_complete(&self, proposal: &Proposal) -> bool {
         let answer_count = proposal.answered.len();
         match &proposal.phase {
-            // These precede the wait for a margin, which no majority seal has.
+            // The next two arms precede the wait for a margin, which no majority seal has.
             Phase::Probe { result, .. } if self.needs_majority_seal(result) => true,
             // Each further promise can show that an undecodable write never committed. A joiner may vote by now.
             Phase::Prepare { probe, is_majority_seal: true, .. } => {

@@ -19,7 +19,7 @@ impl Member {
 
     /// A promise is a reason to seal by itself, because only the next record releases the candidate from it.
     pub(in crate::member) fn handle_swap_promise(&mut self, key: NodeKey) {
-        // This member's record would omit a candidate that it has refused, so the voters that hold it go first.
+        // This member's record would omit `key` if it has no hold for `key`, so the voters that have one go first.
         if !self.membership.candidates().iter().any(|candidate| candidate.identity.key == key)
             && self.now
                 < *self.seal.reasons.refused_promise_time.get_or_insert(self.now) + self.config.status_timeout

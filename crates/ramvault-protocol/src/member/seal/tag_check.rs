@@ -25,12 +25,12 @@ struct PeerCheck {
     open_ranges: BTreeSet<u32>,
     deadline: Timestamp,
     timeout_count: u32,
-    /// The time to its first answer, which no queue of this check has delayed.
+    /// The time to the peer's first answer, which no queue of this check has delayed.
     round_trip: Duration,
 }
 
 pub(super) struct TagCheck {
-    /// Each range has one id, from this one on.
+    /// The request for range `r` has the id `first_request_id + r`.
     first_request_id: u64,
     start_time: Timestamp,
     open_peers: BTreeMap<Slot, PeerCheck>,
