@@ -70,10 +70,10 @@ impl<C> VolumeState<C> {
         true
     }
 
-    /// The open operations for which the homes' commands may be held back to fill batches. It is 0 while a write waits
-    /// for a line, because the backlog then waits for those very commands.
+    /// The open loads and direct writes, for which the homes' commands may be held back to fill batches. Writes to the
+    /// cache array fill none. It is 0 while a write waits for a line, because it then waits for those very commands.
     pub fn get_backlog_count(&self) -> usize {
-        if self.lines.waiters.is_empty() { self.get_open_operation_count() } else { 0 }
+        if self.lines.waiters.is_empty() { self.open_load_count + self.direct_operation_count } else { 0 }
     }
 
     pub fn get_line_waiter_count(&self) -> usize {

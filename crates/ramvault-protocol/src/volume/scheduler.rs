@@ -73,6 +73,8 @@ pub(super) struct OpenOperation<C> {
     pub recovering_array: Option<usize>,
     /// Once set, every failure is an unknown outcome.
     pub is_sent: bool,
+    /// Whether it was sent to its home.
+    pub is_direct: bool,
     /// The sectors that it may write.
     pub write_count: usize,
     generation: u32,
@@ -132,6 +134,7 @@ impl<C> Scheduler<C> {
             is_routed_to_home: false,
             recovering_array: None,
             is_sent: false,
+            is_direct: false,
             write_count: 0,
             generation: self.generation,
             blocker_count: 0,

@@ -113,6 +113,8 @@ pub struct VolumeState<C> {
     pub(super) corrupt_sectors: SectorSet,
     /// The sum of the open operations' `write_count`.
     pub(super) awaited_write_count: usize,
+    /// The open operations with `is_direct`.
+    pub(super) direct_operation_count: usize,
     /// When to look for expired operations next.
     pub(super) expiry_deadline: Option<Timestamp>,
     /// When to fail the operations that lock sectors of one home while another has not attached.
@@ -162,6 +164,7 @@ impl<C> VolumeState<C> {
             open_load_count: 0,
             corrupt_sectors: SectorSet::default(),
             awaited_write_count: 0,
+            direct_operation_count: 0,
             expiry_deadline: None,
             attach_lock_deadline: None,
             lock_scan_time: None,
@@ -388,6 +391,7 @@ impl<C> VolumeState<C> {
         self.release_locks(id);
         let operation = self.scheduler.remove(id);
         self.awaited_write_count -= operation.write_count;
+        self.direct_operation_count -= usize::from(operation.is_direct);
         operation.homes.iter().for_each(|&home| self.arrays[home].open_operation_count -= 1);
         for target in &operation.targets {
             self.sectors.unpin(target.entry);

@@ -118,6 +118,8 @@ impl<C> VolumeState<C> {
         // A commit on the cache array is itself a confirmation.
         if !is_cached {
             self.wait_for_confirmation(id);
+            self.scheduler[id].is_direct = true;
+            self.direct_operation_count += 1;
         }
         self.scheduler[id].step = if is_cached && has_discard {
             Step::WriteBackTombstones(version)

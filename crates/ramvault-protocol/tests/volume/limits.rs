@@ -209,7 +209,22 @@ fn writes_that_wait_for_a_line_delay_no_write_back() {
     let mut simulation = create_simulation(WriteRouting::Automatic);
     let signer = simulation.attach_signer();
     simulation.write_batch(signer, &Vec::from_iter(0..16));
+    simulation.read(signer, 20);
     assert_eq!(simulation.signers[signer].state.get_backlog_count(), 1);
     simulation.write_batch(signer, &[16, 17]);
     assert_eq!(simulation.signers[signer].state.get_backlog_count(), 0);
+}
+
+#[test]
+fn only_operations_that_wait_for_a_home_are_its_backlog() {
+    for (routing, expected_count) in [(WriteRouting::Automatic, 1), (WriteRouting::AlwaysDirect, 4)] {
+        let mut simulation = create_simulation(routing);
+        let signer = simulation.attach_signer();
+        (0..3).for_each(|sector| _ = simulation.write(signer, sector));
+        simulation.read(signer, 20);
+        simulation.run_confirmations(signer);
+        assert_eq!(simulation.signers[signer].state.get_backlog_count(), expected_count);
+        simulation.run_all_arrays(signer);
+        assert_eq!(simulation.signers[signer].state.get_backlog_count(), 0);
+    }
 }

@@ -1,4 +1,4 @@
-//! Holds a home's commands until they make up its share of the open operations, because a round costs a
+//! Holds a home's commands until they make up its share of the operations that wait for homes, because a round costs a
 //! wakeup of every member whatever it carries (`journal/one-owner.md`).
 
 use std::time::Duration;
