@@ -226,6 +226,14 @@ impl Volume {
         self.submit_write(BatchWrite { sector, expected: None, data: Some(data) })
     }
 
+    /// Like [`write`](Self::write), for a sector that is not written again soon, as in a bulk load. It goes straight to
+    /// its home array, and so is encoded and stored once instead of twice. That takes up to one more round trip, and
+    /// raises the throughput only while hundreds of writes are open.
+    pub fn write_cold(&self, sector: u64, data: &[u8]) -> Operation<Version> {
+        let write = BatchWrite { sector, expected: None, data: Some(data) };
+        Operation::new(self.submit(write.copy_to_write().map(VolumeOperation::WriteCold)), extract_version)
+    }
+
     /// Like [`write`](Self::write), but fails with [`Error::Conflict`] unless `sector` has version `expected`.
     ///
     /// ```

@@ -19,6 +19,8 @@ use super::write_order::WriteOrder;
 pub const MAX_OPEN_SECTORS: usize = 8192;
 /// Sector operations open for one request, so that a long trim leaves room for other requests.
 pub const MAX_REQUEST_SECTORS: usize = 2048;
+/// A write of this many bytes bypasses the cache array, because it fills the homes' batches (`journal/nbd.md`).
+const MIN_COLD_WRITE_BYTES: usize = 512 << 10;
 /// An overload is no outage, so it is retried for this long even if `outage_timeout` is shorter.
 const MIN_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// With an `outage_timeout` of 0, a younger request still gets its attempt after another has failed.
@@ -40,12 +42,14 @@ pub trait SectorStore: Send + Sync + 'static {
         sector: u64,
     ) -> impl Future<Output = Result<Option<impl AsRef<[u8]>>, Error>> + Send;
 
-    /// Atomically replaces the bytes of a sector from `start` on with `data`, and keeps the others.
+    /// Atomically replaces the bytes of a sector from `start` on with `data`, and keeps the others. `is_cold` selects
+    /// [`Volume::write_cold`] for a whole sector.
     fn write_sector(
         &self,
         sector: u64,
         start: usize,
         data: &[u8],
+        is_cold: bool,
     ) -> impl Future<Output = Result<(), Error>> + Send;
 
     fn discard_sector(&self, sector: u64) -> impl Future<Output = Result<(), Error>> + Send;
@@ -73,9 +77,10 @@ impl SectorStore for Volume {
         Ok(sector.data().is_some().then_some(WrittenSector(sector)))
     }
 
-    async fn write_sector(&self, sector: u64, start: usize, data: &[u8]) -> Result<(), Error> {
+    async fn write_sector(&self, sector: u64, start: usize, data: &[u8], is_cold: bool) -> Result<(), Error> {
         if data.len() == SECTOR_BYTES {
-            return self.write(sector, data).await.map(drop);
+            let write = if is_cold { self.write_cold(sector, data) } else { self.write(sector, data) };
+            return write.await.map(drop);
         }
         let merge_data = |current: &ramvault::Sector| {
             let mut merged = current.data().map_or_else(|| vec![0; SECTOR_BYTES], <[u8]>::to_vec);
@@ -196,13 +201,13 @@ impl<S: SectorStore> Device<S> {
         offset: u64,
         mut data: &[u8],
     ) -> Result<(), ErrorCode> {
-        let failure = &SetOnce::new();
+        let (failure, is_cold) = (&SetOnce::new(), data.len() >= MIN_COLD_WRITE_BYTES);
         run_concurrently(
             failure,
             split_range(offset, data.len()).map(|(sector, range)| {
                 let data = data.split_off(..range.len()).expect("the ranges add up to the length");
                 self.run_operation(origin, failure, move || {
-                    self.store.write_sector(sector, range.start, data)
+                    self.store.write_sector(sector, range.start, data, is_cold)
                 })
             }),
         )
@@ -220,7 +225,7 @@ impl<S: SectorStore> Device<S> {
                     self.run_operation(origin, failure, || self.store.discard_sector(sector)).await
                 } else {
                     self.run_operation(origin, failure, || {
-                        self.store.write_sector(sector, range.start, &ZEROS[range.clone()])
+                        self.store.write_sector(sector, range.start, &ZEROS[range.clone()], false)
                     })
                     .await
                 }

@@ -33,6 +33,9 @@ impl<C> VolumeState<C> {
         let result = match operation {
             Operation::Read { sector } => self.open_without_body(sector, Step::Read),
             Operation::Write(mut write) => self.open_writes(slice::from_mut(&mut write), Step::Write),
+            Operation::WriteCold(mut write) => self
+                .open_writes(slice::from_mut(&mut write), Step::Write)
+                .inspect(|&id| self.scheduler[id].is_cold = true),
             Operation::WriteBatch(mut writes) => self.open_writes(&mut writes, Step::Write),
             Operation::Import { sector, value: SectorValue { version, content } } => {
                 let body = content.get_body().cloned();

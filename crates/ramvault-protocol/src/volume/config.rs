@@ -10,7 +10,7 @@ use crate::Limits;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum WriteRouting {
-    /// To the cache array, except for discards and while many writes are open.
+    /// To the cache array, except for discards and cold writes, and while many writes are open.
     #[default]
     Automatic,
     /// Gains the most group commit. Off because one array then limits throughput. Turn it on to

@@ -99,6 +99,8 @@ pub enum Operation {
     Accept(Box<Acceptance>),
     /// Completes with `Outcome::Written`.
     Write(SectorWrite),
+    /// Like `Write`, but `WriteRouting::Automatic` sends it to its home.
+    WriteCold(SectorWrite),
     /// 1 to `MAX_BATCH_SECTORS` distinct sectors, all or none. Completes with `Outcome::Written`.
     WriteBatch(Vec<SectorWrite>),
     /// Completes with `Outcome::Erased` once no member holds a value of `sector` older than `version`.

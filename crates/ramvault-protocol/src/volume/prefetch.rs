@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::sectors::EntryKey;
-use super::{Body, Operation, OperationId, SectorContent, SectorWrite, UpdateDecision, VolumeState};
+use super::{Body, Operation, OperationId, SectorContent, UpdateDecision, VolumeState};
 use crate::prefetch::{Access, prefetch_range};
 use crate::{ArrayEvent, StoredValue};
 
@@ -21,7 +21,9 @@ fn prefetch_body(body: &Body) {
 impl<C> VolumeState<C> {
     /// A hint that `operation` is submitted soon. These hints work best a few dozen inputs ahead.
     pub fn prefetch_operation(&self, operation: &Operation) {
-        if let Operation::Write(SectorWrite { body: Some(body), .. }) = operation {
+        if let Operation::Write(write) | Operation::WriteCold(write) = operation
+            && let Some(body) = &write.body
+        {
             prefetch_body(body);
         }
     }

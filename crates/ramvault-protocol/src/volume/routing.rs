@@ -95,6 +95,7 @@ impl<C> VolumeState<C> {
         let [target] = &self.scheduler[id].targets[..] else { return false };
         match self.config.write_routing {
             _ if self.corrupt_sectors.contains(SectorIndex(self.sectors[target.entry].sector)) => true,
+            WriteRouting::Automatic if self.scheduler[id].is_cold => true,
             // Giving up a line would send a hot sector twice, and prolong the backlog (`journal/commit-path.md`).
             WriteRouting::Automatic => self.has_write_backlog() && self.sectors[target.entry].line.is_none(),
             WriteRouting::AlwaysCache => false,

@@ -57,6 +57,8 @@ pub(super) struct OpenOperation<C> {
     /// The targets whose old value a write has stopped waiting for.
     pub unreadable_entries: Vec<EntryKey>,
     pub allows_unverified: bool,
+    /// Whether the caller expects no further write of the sector soon.
+    pub is_cold: bool,
     /// The distinct homes of its sectors at admission.
     pub homes: SmallVec<[usize; 2]>,
     pub step: Step,
@@ -125,6 +127,7 @@ impl<C> Scheduler<C> {
             kept_entries: Vec::new(),
             unreadable_entries: Vec::new(),
             allows_unverified: false,
+            is_cold: false,
             homes: SmallVec::new(),
             step,
             confirmation_token: 0,

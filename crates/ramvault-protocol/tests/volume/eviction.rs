@@ -46,6 +46,26 @@ fn hot_sectors_are_never_written_back_and_no_write_waits_for_a_line() {
 }
 
 #[test]
+fn a_cold_write_goes_to_its_home_and_gives_up_its_line() {
+    let mut simulation = create_simulation();
+    let signer = simulation.attach_signer();
+    simulation.commit_writes(signer, [1]);
+    let writes = [1, 2].map(|sector| {
+        let write = simulation.create_write(sector, None);
+        (sector, simulation.submit(signer, Operation::WriteCold(write)))
+    });
+    simulation.run_all_arrays(signer);
+    for (sector, write) in writes {
+        let version = simulation.get_written_version(write);
+        assert_eq!(simulation.checker.read_home_copy(&simulation.arrays, sector).version, version);
+    }
+    assert_eq!(
+        (simulation.get_counters(signer).direct_write_count, simulation.get_used_line_count()),
+        (1, 0)
+    );
+}
+
+#[test]
 fn a_sector_whose_line_is_being_reused_is_not_written_directly() {
     let mut simulation = Simulation::new(64, 1, 1, VolumeConfig::default());
     let signer = simulation.attach_signer();

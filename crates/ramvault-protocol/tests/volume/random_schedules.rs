@@ -192,7 +192,8 @@ impl Schedule {
             .then(|| self.simulation.now + Duration::from_millis(self.random.random_range(1..200)));
         let operation = match self.random.random_range(0..14) {
             0..3 => Operation::Read { sector },
-            3..6 => Operation::Write(self.create_write(sector)),
+            3..5 => Operation::Write(self.create_write(sector)),
+            5 => Operation::WriteCold(self.create_write(sector)),
             6..8 => {
                 sectors.truncate(self.random.random_range(2..4));
                 Operation::WriteBatch(sectors.iter().map(|&sector| self.create_write(sector)).collect())

@@ -112,7 +112,7 @@ impl Simulation {
             Operation::Snapshot(..) | Operation::OfferCopies { .. } => Request::Backup,
             Operation::FindDamagedSectors { .. } => Request::Listing,
             Operation::Read { sector } => Request::Read(sector),
-            Operation::Write(write) => Request::Write(vec![write]),
+            Operation::Write(write) | Operation::WriteCold(write) => Request::Write(vec![write]),
             Operation::WriteBatch(writes) => Request::Write(writes),
             Operation::WaitErased { sector, version } => Request::WaitErased(sector, version),
         });

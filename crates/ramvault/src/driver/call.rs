@@ -43,7 +43,11 @@ impl Input {
             Self::Call {
                 call:
                     Call::Operation(
-                        Ok(Operation::Read { sector } | Operation::Write(SectorWrite { sector, .. })),
+                        Ok(
+                            Operation::Read { sector }
+                            | Operation::Write(SectorWrite { sector, .. })
+                            | Operation::WriteCold(SectorWrite { sector, .. }),
+                        ),
                         _,
                     ),
                 ..

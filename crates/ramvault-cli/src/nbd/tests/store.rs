@@ -73,7 +73,7 @@ impl SectorStore for Arc<MemoryStore> {
         Ok(self.sectors.lock().unwrap().get(&sector).cloned())
     }
 
-    async fn write_sector(&self, sector: u64, start: usize, data: &[u8]) -> Result<(), Error> {
+    async fn write_sector(&self, sector: u64, start: usize, data: &[u8], _: bool) -> Result<(), Error> {
         self.start_operation(sector).await?;
         let mut sectors = self.sectors.lock().unwrap();
         let stored = sectors.entry(sector).or_insert_with(|| vec![0; SECTOR_BYTES]);

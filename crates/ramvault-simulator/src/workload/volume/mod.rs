@@ -149,10 +149,12 @@ impl VolumeWorkload {
     fn submit_writes(&mut self, cluster: &mut Cluster, index: usize, mut writes: Vec<SectorWrite>) {
         let request = Request::Write { write_index: self.history.get_next_write_index() };
         self.history.begin_write(writes.clone(), self.history.get_floors());
-        let operation = if writes.len() == 1 {
-            Operation::Write(writes.remove(0))
-        } else {
-            Operation::WriteBatch(writes)
+        let operation = match writes.len() {
+            1 if self.history.get_next_write_index().is_multiple_of(8) => {
+                Operation::WriteCold(writes.remove(0))
+            }
+            1 => Operation::Write(writes.remove(0)),
+            _ => Operation::WriteBatch(writes),
         };
         self.submit(cluster, index, operation, request);
     }
