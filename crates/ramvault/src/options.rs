@@ -12,7 +12,9 @@ use crate::{Error, Tuning, WriteRouting};
 const MIN_POLLING_CORE_COUNT: usize = 8;
 /// Fewer threads send fewer and larger requests under load (`journal/cold-reads.md`).
 const CORES_PER_HOME_THREAD: usize = 4;
-const CORES_PER_SENDER_THREAD: usize = 5;
+/// At the peak rate the senders do a third of all work, and those without a job sleep (`journal/overload.md`).
+const CORES_PER_SENDER_THREAD: usize = 2;
+const CORES_PER_POLLING_SENDER: usize = 5;
 const MAX_DEFAULT_SENDER_THREAD_COUNT: usize = 6;
 /// A third costs another core, and lowers no latency (`journal/commit-path.md`).
 const MAX_POLLING_SENDER_COUNT: usize = 2;
@@ -51,7 +53,7 @@ pub struct Options {
     /// lowers latency, and costs up to one core for each. The default is on with 8 cores or more.
     pub polling: bool,
     /// Threads that write to the cache array's sockets and encode its large entries. Without `polling` they take
-    /// only large jobs, which high write rates produce. The default is one per 5 cores, at most 6.
+    /// only large jobs, which high write rates produce. The default is one per 2 cores, at most 6.
     pub sender_thread_count: usize,
     /// Whether a write goes to the cache array or to its home.
     pub write_routing: WriteRouting,
@@ -159,7 +161,8 @@ impl Options {
     }
 
     pub(crate) fn get_polling_sender_count(&self) -> usize {
-        if self.polling { self.sender_thread_count.min(MAX_POLLING_SENDER_COUNT) } else { 0 }
+        let limit = (get_core_count() / CORES_PER_POLLING_SENDER).clamp(1, MAX_POLLING_SENDER_COUNT);
+        if self.polling { self.sender_thread_count.min(limit) } else { 0 }
     }
 
     pub(crate) fn get_home_thread_count(&self, home_count: usize) -> usize {
