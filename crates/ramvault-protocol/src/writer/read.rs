@@ -186,6 +186,11 @@ impl ArrayWriter {
         self.reads.copy_body = Some(copy_body);
     }
 
+    /// Returns the members' mean response time, if a read other than a bulk read is open and has not timed out.
+    pub fn get_open_read_round_trip(&self) -> Option<Duration> {
+        (self.reads.count_open_batches() > 0).then_some(self.round_trip.average)
+    }
+
     pub(super) fn queue_read(&mut self, token: u64, sector: SectorIndex, kind: ReadKind) {
         self.reads.queue.push_back(self.create_read(token, sector, kind));
     }

@@ -1,6 +1,7 @@
 //! One array's writer, joined to its sockets.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
@@ -71,6 +72,10 @@ impl ArrayConnection {
         self.has_written |= matches!(command, ArrayCommand::Write { .. });
         self.writer.handle_command(now, command);
         self.deadline = Timestamp::ZERO;
+    }
+
+    pub fn get_open_read_round_trip(&self) -> Option<Duration> {
+        self.writer.get_open_read_round_trip()
     }
 
     pub fn handle_encoded_entry(&mut self, entry: EncodedEntry) {

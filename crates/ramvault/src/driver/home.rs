@@ -4,13 +4,14 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
 
+use ramvault_protocol::ArrayCommand;
 use ramvault_protocol::volume::Body;
-use ramvault_protocol::{ArrayCommand, Timestamp};
 
-use super::array::Reports;
+use super::array::{ArrayConnection, Reports};
 use super::group::ArrayGroup;
 use super::mailbox;
 use super::network::ThreadOutput;
+use super::rounds::RoundQueue;
 use super::yielding::{start_slice, yield_if_due};
 use crate::body_pool::allocate_body;
 
@@ -35,7 +36,7 @@ fn copy_body(data: &[u8]) -> Body {
 impl HomeThread {
     pub fn run(mut self) {
         self.group.arrays.iter_mut().for_each(|array| array.set_body_allocator(copy_body));
-        let (mut inputs, mut reports) = (Vec::new(), Reports::default());
+        let (mut inputs, mut reports, mut rounds) = (Vec::new(), Reports::default(), RoundQueue::default());
         loop {
             self.inputs.receive_messages(usize::MAX, &mut inputs);
             let now = self.clock_origin.elapsed();
@@ -45,15 +46,23 @@ impl HomeThread {
             }
             self.group.finish_receive(now, &mut reports);
             self.send_reports(&mut reports);
+            let mut round_trip =
+                self.group.arrays.iter().filter_map(ArrayConnection::get_open_read_round_trip).min();
+            let mut should_stop = false;
             for input in inputs.drain(..) {
-                let HomeInput::Commands(commands) = input else { return self.group.stop(now) };
-                commands
-                    .into_iter()
-                    .for_each(|(array, command)| self.group.handle_command(now, array, command));
+                match input {
+                    HomeInput::Commands(commands) => rounds.push_commands(commands),
+                    HomeInput::Stop => (should_stop, round_trip) = (true, None),
+                }
+            }
+            let send_command = |array, command| self.group.handle_command(now, array, command);
+            let round_time = rounds.start_round_if_due(now, round_trip, send_command);
+            if should_stop {
+                return self.group.stop(now);
             }
             self.group.send(now, &mut reports);
             self.send_reports(&mut reports);
-            self.group.wait_for_input(self.clock_origin, Timestamp::MAX, &self.inputs);
+            self.group.wait_for_input(self.clock_origin, round_time, &self.inputs);
         }
     }
 

@@ -23,6 +23,7 @@ mod mailbox;
 mod network;
 mod owner;
 mod ownership;
+mod rounds;
 mod senders;
 mod start;
 #[cfg(test)]

@@ -9,7 +9,7 @@ use futures_channel::oneshot;
 use ramvault_channel::{LocalNode, generate_random_bytes};
 use ramvault_protocol::volume::{TableJob, VolumeConfig, VolumeLayout, VolumeState};
 use ramvault_protocol::{ArrayWriter, Timestamp, WriterSetup};
-use ramvault_transport::{EndpointSetup, get_lane};
+use ramvault_transport::{EndpointSetup, MAX_LANE_COUNT, get_lane};
 
 use super::array::ArrayConnection;
 use super::call::Request;
@@ -25,9 +25,6 @@ use crate::{Addresses, Credential, Error, Options, set_thread_cpus};
 /// An epoll instance, its clone for the endpoints, and an eventfd.
 const DESCRIPTORS_PER_THREAD: usize = 3;
 
-/// A large enclave has this many threads, each with sessions of its own. A wrong value only costs packets.
-const LANE_COUNT: u8 = 4;
-
 /// How long the volume thread polls after its last call.
 const POLLING_DURATION: Duration = Duration::from_micros(500);
 
@@ -39,11 +36,15 @@ pub(crate) trait StateConstructor:
 
 impl<F: FnOnce(VolumeLayout, VolumeConfig, Timestamp) -> VolumeState<Request>> StateConstructor for F {}
 
-/// Returns each home's thread. The threads get equal shares, and homes with equal `session_keys` get as few threads
-/// as possible, because only the arrays of one thread share sessions and packets.
-fn assign_threads<K: Eq>(session_keys: Vec<K>, thread_count: usize) -> Vec<usize> {
-    let mut homes = Vec::from_iter(0..session_keys.len());
-    homes.sort_by_cached_key(|&home| session_keys.iter().position(|key| *key == session_keys[home]));
+/// Takes each home's enclaves and its lane of `MAX_LANE_COUNT`, and returns its thread. The threads get equal shares,
+/// and the homes of one session get as few threads as possible, because only the arrays of one thread share packets.
+fn assign_threads<K: Eq>(sessions: Vec<(K, u8)>, thread_count: usize) -> Vec<usize> {
+    let mut homes = Vec::from_iter(0..sessions.len());
+    homes.sort_by_cached_key(|&home| {
+        let (enclaves, lane) = &sessions[home];
+        // An enclave with fewer lanes uses the low bits, so this order keeps each of its lanes together.
+        (sessions.iter().position(|(other, _)| other == enclaves), lane.reverse_bits())
+    });
     let mut thread_indexes = vec![0; homes.len()];
     for (rank, &home) in homes.iter().enumerate() {
         thread_indexes[home] = rank * thread_count / homes.len();
@@ -83,9 +84,9 @@ impl Driver {
         let mut home_groups: Vec<_> = home_groups.collect::<io::Result<_>>().map_err(convert_error)?;
 
         let homes = credential.homes().iter().zip(addresses.iter_arrays());
-        let session_keys =
-            homes.map(|(genesis, addresses)| (addresses, get_lane(genesis.compute_id(), LANE_COUNT)));
-        let thread_indexes = assign_threads(session_keys.collect(), home_thread_count);
+        let sessions =
+            homes.map(|(genesis, addresses)| (addresses, get_lane(genesis.compute_id(), MAX_LANE_COUNT)));
+        let thread_indexes = assign_threads(sessions.collect(), home_thread_count);
         for (array, (genesis, addresses)) in credential.iter_arrays().zip(addresses.iter_arrays()).enumerate()
         {
             let is_home = array < home_count;
@@ -141,8 +142,18 @@ impl Driver {
 mod tests {
     #[test]
     fn homes_that_can_share_sessions_share_a_thread() {
-        assert_eq!(super::assign_threads("abcabcab".chars().collect(), 2), [0, 0, 1, 0, 1, 1, 0, 1]);
-        assert_eq!(super::assign_threads("abab".chars().collect(), 2), [0, 1, 0, 1]);
-        assert_eq!(super::assign_threads("aaa".chars().collect(), 3), [0, 1, 2]);
+        let assign =
+            |keys: &str, count| super::assign_threads(keys.chars().map(|key| (key, 0)).collect(), count);
+        assert_eq!(assign("abcabcab", 2), [0, 0, 1, 0, 1, 1, 0, 1]);
+        assert_eq!(assign("abab", 2), [0, 1, 0, 1]);
+        assert_eq!(assign("aaa", 3), [0, 1, 2]);
+    }
+
+    #[test]
+    fn the_homes_of_each_of_two_lanes_share_a_thread() {
+        assert_eq!(
+            super::assign_threads([0, 1, 2, 3, 6, 5].map(|lane| ((), lane)).into(), 2),
+            [0, 1, 0, 1, 0, 1]
+        );
     }
 }
