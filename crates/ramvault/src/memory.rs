@@ -57,14 +57,14 @@ pub fn require_memory_protection<'a>(addresses: impl Into<Option<&'a Addresses>>
     )))
 }
 
-/// Whether all `sector_count` sectors take at most half of the memory that the machine and the cgroups have available.
-pub(crate) fn does_volume_fit(sector_count: u64, addresses: &Addresses) -> bool {
+/// Returns how many sectors fit in half of the memory that the machine and the cgroups have available.
+pub(crate) fn count_fitting_sectors(addresses: &Addresses) -> u64 {
     // The tables of a local cluster grow on this machine too, by 1.6 times the volume.
     let is_local = is_local_cluster(addresses);
     let factor = if is_local { 4 } else { 2 };
     let available_bytes =
         read_available_bytes().unwrap_or(0).min(get_allocation_limit_bytes().unwrap_or(u64::MAX));
-    sector_count * RESIDENT_SECTOR_BYTES * factor <= available_bytes
+    available_bytes / (RESIDENT_SECTOR_BYTES * factor)
 }
 
 /// Sets `is_short` if the memory that a volume was expected to fit is running out, as when several signers share it.

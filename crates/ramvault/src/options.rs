@@ -18,6 +18,10 @@ const CORES_PER_POLLING_SENDER: usize = 5;
 const MAX_DEFAULT_SENDER_THREAD_COUNT: usize = 6;
 /// A third costs another core, and lowers no latency (`journal/commit-path.md`).
 const MAX_POLLING_SENDER_COUNT: usize = 2;
+/// The protected three quarters of such a read cache hold a hot set of 1% of the volume.
+const SECTORS_PER_CACHED_SECTOR: u64 = 64;
+/// A read cache grows to at most 1 / this of the memory that a whole volume may take.
+const READ_CACHE_MEMORY_DIVISOR: u64 = 4;
 /// Entries grow with the round trip, so a slow network gets fewer and larger messages.
 const CACHE_OPEN_ENTRY_COUNT: usize = 4;
 /// Under a heavy load the next batch arrives within this time, and carries the commit at no extra wakeup.
@@ -60,6 +64,8 @@ pub struct Options {
     /// Sets [`keep_volume_in_memory`](Self::keep_volume_in_memory) if the volume takes at most half of the available
     /// memory, and `read_cache_sectors` has its default. If memory then runs out, the signer frees the volume and
     /// uses the read cache. It is on. Turn it off in a program that makes only a few calls.
+    ///
+    /// If the volume does not fit, this raises the read cache to 1/64 of the volume, within an eighth of that memory.
     pub keep_volume_if_it_fits: bool,
     /// Loads every sector in the background and keeps it, so that every update takes one round trip. That takes 4.4 KB
     /// of memory per written sector, and reads the whole volume after each attach (`journal/preload.md`). It is off
@@ -142,20 +148,33 @@ impl Options {
         }
     }
 
-    pub(crate) fn create_volume_config(&self, does_volume_fit: impl FnOnce() -> bool) -> VolumeConfig {
+    pub(crate) fn create_volume_config(
+        &self,
+        sector_count: u64,
+        count_fitting_sectors: impl FnOnce() -> u64,
+    ) -> VolumeConfig {
         let defaults = VolumeConfig::default();
         // A program that sizes the read cache has chosen how much memory the volume takes.
         let may_keep_volume =
             self.keep_volume_if_it_fits && self.read_cache_sectors == defaults.read_cache_sectors;
+        let fitting_count = if may_keep_volume { count_fitting_sectors() } else { 0 };
+        let does_volume_fit = fitting_count >= sector_count;
+        // The cache of a volume that fits is used only once memory is short.
+        let scaled_cache_sectors = match does_volume_fit {
+            true => 0,
+            false => {
+                (sector_count / SECTORS_PER_CACHED_SECTOR).min(fitting_count / READ_CACHE_MEMORY_DIVISOR)
+            }
+        };
         VolumeConfig {
             attach_timeout: self.attach_timeout,
             operation_timeout: self.operation_timeout,
             max_open_operations: self.max_open_operations,
             max_open_writes: self.max_open_operations.max(defaults.max_open_writes),
-            read_cache_sectors: self.read_cache_sectors,
+            read_cache_sectors: self.read_cache_sectors.max(scaled_cache_sectors as usize),
             write_routing: self.write_routing,
             max_snapshot_sectors: self.max_snapshot_sectors,
-            keep_volume_in_memory: self.keep_volume_in_memory || (may_keep_volume && does_volume_fit()),
+            keep_volume_in_memory: self.keep_volume_in_memory || does_volume_fit,
             ..defaults
         }
     }
@@ -189,10 +208,27 @@ mod tests {
         ];
         for (options, does_fit, expected) in cases {
             assert_eq!(
-                options.create_volume_config(|| does_fit).keep_volume_in_memory,
+                options.create_volume_config(100, || 99 + u64::from(does_fit)).keep_volume_in_memory,
                 expected,
                 "{options:?}"
             );
+        }
+    }
+
+    #[test]
+    fn the_default_read_cache_grows_with_a_volume_that_does_not_fit() {
+        let cases = [
+            (Options::default(), 16_000_000, 8_000_000, 250_000),
+            (Options::default(), 16_000_000, 400_000, 100_000),
+            (Options::default(), 16_000_000, 0, 49_152),
+            (Options::default(), 3_000_000, 2_000_000, 49_152),
+            (Options::default(), 16_000_000, 16_000_000, 49_152),
+            (Options { keep_volume_if_it_fits: false, ..Options::default() }, 16_000_000, 8_000_000, 49_152),
+            (Options { read_cache_sectors: 1_000, ..Options::default() }, 16_000_000, 8_000_000, 1_000),
+        ];
+        for (options, sector_count, fitting_count, expected) in cases {
+            let config = options.create_volume_config(sector_count, || fitting_count);
+            assert_eq!(config.read_cache_sectors, expected, "{fitting_count} of {sector_count} sectors fit");
         }
     }
 }

@@ -18,7 +18,7 @@ use super::mailbox::create_mailbox;
 use super::network::Network;
 use super::owner::{AttachResult, Owner};
 use super::{Driver, reserve_descriptors};
-use crate::memory::{does_volume_fit, watch_available_memory};
+use crate::memory::{count_fitting_sectors, watch_available_memory};
 use crate::memory_keeper::start_memory_keeper;
 use crate::{Addresses, Credential, Error, Options, set_thread_cpus};
 
@@ -68,7 +68,7 @@ impl Driver {
 
         let convert_error = |error: io::Error| Error::System(format!("cannot start an I/O thread: {error}"));
         let sector_count = layout.capacity();
-        let config = options.create_volume_config(|| does_volume_fit(sector_count, addresses));
+        let config = options.create_volume_config(sector_count, || count_fitting_sectors(addresses));
         let volume = create_state(layout, config, Timestamp::ZERO);
         let start_job = |job: TableJob| Builder::new().name("ramvault-table".into()).spawn(|| job.run());
         let table_threads: io::Result<Vec<_>> =
