@@ -38,6 +38,8 @@ pub struct MetricsSnapshot {
     pub outcome_unknown_count: u64,
     /// Operations that failed with [`Error::Corrupt`].
     pub corrupt_count: u64,
+    /// Operations that failed with [`Error::Unverified`].
+    pub unverified_count: u64,
     /// Operations that failed with [`Error::InvalidArgument`].
     pub invalid_argument_count: u64,
     /// Writes sent to the cache array.
@@ -135,9 +137,8 @@ impl Metrics {
             Error::OutcomeUnknown { .. } => &mut counters.outcome_unknown_count,
             Error::Corrupt { .. } => &mut counters.corrupt_count,
             Error::InvalidArgument(_) => &mut counters.invalid_argument_count,
-            Error::Unverified { .. } | Error::InvalidConfiguration(_) | Error::Closed | Error::System(_) => {
-                return;
-            }
+            Error::Unverified { .. } => &mut counters.unverified_count,
+            Error::InvalidConfiguration(_) | Error::Closed | Error::System(_) => return,
         } += 1;
     }
 }

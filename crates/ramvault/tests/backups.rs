@@ -161,8 +161,10 @@ fn create_restored_volume() -> TestVolume {
 }
 
 fn assert_refuses_calls(volume: &Volume, sector: u64, version: Version) {
-    let expected = Err(Error::Unverified { sector });
+    let (expected, earlier_count) =
+        (Err(Error::Unverified { sector }), volume.get_metrics().unverified_count);
     assert_eq!(volume.write(sector, b"new").wait().map(drop), expected);
+    assert_eq!(volume.get_metrics().unverified_count, earlier_count + 1);
     assert_eq!(volume.read(sector).wait().map(drop), expected);
     assert_eq!(volume.write_if(sector, version, b"new").wait().map(drop), expected);
     assert_eq!(volume.discard(sector).wait().map(drop), expected);

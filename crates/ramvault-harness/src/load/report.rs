@@ -138,7 +138,10 @@ impl Aggregator {
         let latencies_us = &self.total.latencies_us;
         let error_counts = self.error_counts_by_kind.iter();
         let seconds: Vec<_> = self.seconds.iter().map(build_second_report).collect();
-        let divide_by_successes = |count: u64| count as f64 / self.total.success_count.max(1) as f64;
+        let divide_by_successes = |count: u64| match self.total.success_count {
+            0 => 0.0,
+            success_count => count as f64 / success_count as f64,
+        };
         let compute_rate = |count: u64| if duration_s > 0.0 { count as f64 / duration_s } else { 0.0 };
         LoadReport {
             operations_per_s: compute_rate(self.total.success_count),

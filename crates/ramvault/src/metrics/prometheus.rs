@@ -36,6 +36,7 @@ impl Metrics {
             ("overloaded", counters.overloaded_count),
             ("outcome_unknown", counters.outcome_unknown_count),
             ("corrupt", counters.corrupt_count),
+            ("unverified", counters.unverified_count),
             ("invalid_argument", counters.invalid_argument_count),
         ];
         format.encode_counters(encoder, "ramvault_client_errors", "Failed operations.", "kind", &errors)?;
