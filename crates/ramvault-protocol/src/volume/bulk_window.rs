@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 const MAX_BATCH_COUNT: usize = 32;
-/// The window has at most this many batches for each whole millisecond of the path, and for a shorter one. There the
-/// load competes with the callers for CPUs, which its own latency does not show.
+/// The window has at most this many batches for each whole millisecond of `min_latency`, and for a shorter one. There
+/// the load competes with the callers for CPUs, and jitter means that those are busy (`journal/kill-during-the-load.md`).
 const BATCHES_PER_MS: usize = 8;
 /// The queue delay that is allowed on any path. A longer path allows its own latency.
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
@@ -60,11 +60,7 @@ impl BulkWindow {
         let step = batch_length.div_ceil(STEP_DIVISOR);
         let sector_count =
             if has_queue { self.sector_count.saturating_sub(step) } else { self.sector_count + step };
-        let path_ms = self
-            .min_latency
-            .max(jitter_limit)
-            .as_millis()
-            .clamp(1, (MAX_BATCH_COUNT / BATCHES_PER_MS) as u128);
+        let path_ms = self.min_latency.as_millis().clamp(1, (MAX_BATCH_COUNT / BATCHES_PER_MS) as u128);
         let max_sector_count = path_ms as usize * BATCHES_PER_MS * self.max_batch_length;
         self.sector_count = sector_count.clamp(self.get_min_sector_count(), max_sector_count);
     }
@@ -115,6 +111,19 @@ mod tests {
             let actual = find_largest_window(round_trip_ms, rate);
             assert!((expected..=expected + 16).contains(&actual), "{actual} sectors, expected {expected}");
         }
+    }
+
+    /// A refill on the signer's machine delays every batch, whatever the window is.
+    #[test]
+    fn contention_on_a_short_path_does_not_raise_the_window_limit() {
+        let mut window = BulkWindow::new(128);
+        window.add_sample(Duration::from_micros(600), 128);
+        let latencies_ms = [3, 6, 4, 5].repeat(500).into_iter().chain([2].repeat(2_000));
+        let sizes = latencies_ms.map(|latency_ms| {
+            window.add_sample(Duration::from_millis(latency_ms), window.get_batch_length());
+            window.get_sector_count()
+        });
+        assert_eq!(sizes.max(), Some(BATCHES_PER_MS * 128));
     }
 
     /// Returns the sectors per ms that `window` moves on a path with a round trip of 2 ms, an exponential jitter, and a
