@@ -24,7 +24,7 @@ const MIN_LONE_MARGIN: isize = 2;
 pub(super) const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
 /// Each status renews the joiner's limit, which expires after 3 s.
 const MAX_STATUS_INTERVAL: Duration = Duration::from_secs(1);
-/// The first interval for a joiner that waits. Later ones grow with its waiting time.
+/// The first interval for a joiner that waits for the budget. Later ones grow with its waiting time.
 const MIN_WAITING_INTERVAL: Duration = Duration::from_millis(25);
 /// A joiner that receives no range for this long no longer makes another one wait. It is longer than a
 /// retransmission and a retry, because starting more refills behind a slow peer would only slow it further.
@@ -136,6 +136,13 @@ fn select_joiners(mut candidates: Vec<WaitingJoiner>, array_count: usize) -> BTr
     selected
 }
 
+/// A joiner that has not changed for `idle_time` changes ever more rarely. `is_deferred` tells that it waits for other
+/// arrays. Any other one may need the budget's next decision, also a new one that has not reported its needs yet.
+fn compute_status_interval(idle_time: Duration, is_deferred: bool) -> Duration {
+    let interval = if is_deferred { (idle_time / 2).max(MIN_WAITING_INTERVAL) } else { idle_time / 4 };
+    interval.clamp(MIN_STATUS_INTERVAL, MAX_STATUS_INTERVAL)
+}
+
 struct Grant {
     member: HostedMember,
     range_limit: u32,
@@ -200,11 +207,8 @@ impl RepairBudget {
                 || grant.status_time <= now
             {
                 joiners[id].member.limit_refill(range_limit);
-                // A waiting or stalled joiner changes ever more rarely.
-                let idle_time = now - grant.progress_time;
-                let interval =
-                    if range_limit > 0 { idle_time / 4 } else { (idle_time / 2).max(MIN_WAITING_INTERVAL) };
-                grant.status_time = now + interval.clamp(MIN_STATUS_INTERVAL, MAX_STATUS_INTERVAL);
+                let is_deferred = range_limit == 0 && joiners[id].progress.voter_count.is_some();
+                grant.status_time = now + compute_status_interval(now - grant.progress_time, is_deferred);
             }
         }
         self.grants.values().map(|grant| grant.status_time).min()

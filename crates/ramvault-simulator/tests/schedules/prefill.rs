@@ -713,3 +713,13 @@ fn a_successor_that_copies_a_corrupt_cell_after_its_promise_gets_the_header_by_r
     script.finish_swap(successor);
     script.resume_service(Written(V2));
 }
+
+#[test]
+fn the_last_slot_hands_over_without_waiting_for_its_turn_to_propose() {
+    const STAGGER: Duration = Duration::from_millis(100);
+    let mut script = Script::start_with(|config| config.member.proposal_stagger = STAGGER);
+    let (incumbent, successor) = (script.initial_members[12], script.add_candidate(12, Successor));
+    script.wait_until_stage(successor, PrefillStage::Ready);
+    script.request_handover(incumbent, 2);
+    assert!(script.run_until(STAGGER, |cluster| cluster.get_status(successor).role == Role::Voter));
+}

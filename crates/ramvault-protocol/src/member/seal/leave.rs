@@ -86,8 +86,12 @@ impl Member {
 
     /// A handover needs no probe until a successor is ready.
     pub(in crate::member) fn has_leave_reason(&self) -> bool {
-        self.may_vacate_slot()
-            || (self.seal.reasons.leave.is_some() && self.list_ready_slots().contains(self.slot))
+        self.may_vacate_slot() || self.can_hand_over()
+    }
+
+    /// Returns true if this member asks to leave, and its successor is ready.
+    pub(super) fn can_hand_over(&self) -> bool {
+        self.seal.reasons.leave.is_some() && self.list_ready_slots().contains(self.slot)
     }
 
     pub(super) fn may_vacate_slot(&self) -> bool {

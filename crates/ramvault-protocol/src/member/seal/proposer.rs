@@ -130,7 +130,9 @@ impl Member {
         match &self.seal.proposer.proposal {
             Some(proposal) => Some(proposal.deadline),
             None if self.is_voter() => {
-                let stagger = self.config.proposal_stagger * u32::from(self.slot.0);
+                // No other voter has that reason, so no proposal competes with it.
+                let rank = if self.can_hand_over() { 0 } else { self.slot.0 };
+                let stagger = self.config.proposal_stagger * u32::from(rank);
                 Some(self.find_reason_time()?.max(self.seal.proposer.hold_until) + stagger)
             }
             None => None,
