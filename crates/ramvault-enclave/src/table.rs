@@ -1,6 +1,7 @@
 //! The mapping that holds one member's cells: its creation, its population and its wipe.
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use memmap2::{Advice, MmapMut};
@@ -26,6 +27,8 @@ pub(crate) struct Table {
 pub(crate) struct TableRange {
     pub(crate) address: usize,
     byte_count: usize,
+    /// The member's own arrays with an item for each cell, which are populated with the cells.
+    pub(crate) metadata_addresses: [Range<usize>; 2],
     /// A reader keeps the table mapped.
     is_mapped: Arc<RwLock<bool>>,
 }
@@ -44,10 +47,8 @@ impl Table {
             tracing::info!(%error, "the table uses small pages");
         }
         let (address, byte_count) = (mapping.as_ptr().expose_provenance(), mapping.len());
-        Ok(Self {
-            mapping,
-            range: TableRange { address, byte_count, is_mapped: Arc::new(RwLock::new(true)) },
-        })
+        let (metadata_addresses, is_mapped) = (Default::default(), Arc::new(RwLock::new(true)));
+        Ok(Self { mapping, range: TableRange { address, byte_count, metadata_addresses, is_mapped } })
     }
 
     pub(crate) fn get_range(&self) -> TableRange {
@@ -113,11 +114,23 @@ impl TableRange {
 
     fn populate_step(&self, offset: usize) -> Option<()> {
         let _guard = self.is_mapped.read().ok().filter(|is_mapped| **is_mapped)?;
-        let address = std::ptr::with_exposed_provenance_mut(self.address + offset);
-        let byte_count = STEP_BYTES.min(self.byte_count - offset);
-        // SAFETY: `_guard` keeps the range mapped, and populating changes no contents.
-        unsafe { madvise(address, byte_count, rustix::mm::Advice::LinuxPopulateWrite) }.ok()
+        let offsets = [offset, self.byte_count.min(offset + STEP_BYTES)];
+        let cell_addresses = self.address..self.address + self.byte_count;
+        // The metadata goes first: a store reads it before it writes it, so each of its pages would fault twice.
+        self.metadata_addresses.iter().chain([&cell_addresses]).try_for_each(|addresses| {
+            let scale =
+                |offset| (offset as u128 * addresses.len() as u128 / self.byte_count as u128) as usize;
+            let [start, end] = offsets.map(|offset| addresses.start + scale(offset));
+            populate_pages(start..end)
+        })
     }
+}
+
+fn populate_pages(addresses: Range<usize>) -> Option<()> {
+    let start = addresses.start - addresses.start % rustix::param::page_size();
+    let pointer = std::ptr::without_provenance_mut(start);
+    // SAFETY: Populating changes no contents, and fails for an address that is not mapped.
+    unsafe { madvise(pointer, addresses.end - start, rustix::mm::Advice::LinuxPopulateWrite) }.ok()
 }
 
 #[cfg(test)]
@@ -132,6 +145,20 @@ mod tests {
         }
         wipe_written_pages(table.as_mut());
         assert!(table.as_ref().iter().all(|byte| *byte == 0));
+    }
+
+    #[test]
+    fn a_step_populates_the_same_fraction_of_the_metadata() {
+        let (page_bytes, table) = (rustix::param::page_size(), Table::map(4 * STEP_BYTES as u64).unwrap());
+        let mut metadata = MmapMut::map_anon(8 * page_bytes).unwrap();
+        metadata.advise(Advice::NoHugePage).ok();
+        let (mut range, start) = (table.get_range(), metadata.as_ptr().addr());
+        range.metadata_addresses[1] = start + 16..start + metadata.len() - 16;
+        assert_eq!(range.populate_step(STEP_BYTES), Some(()));
+        let mut residency = [0; 8];
+        // SAFETY: `residency` has one byte for each page of `metadata`.
+        unsafe { libc::mincore(metadata.as_mut_ptr().cast(), metadata.len(), residency.as_mut_ptr()) };
+        assert_eq!(residency, [0, 0, 1, 1, 0, 0, 0, 0]);
     }
 
     #[test]

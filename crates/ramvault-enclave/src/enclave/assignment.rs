@@ -26,7 +26,7 @@ impl Enclave {
         let Assignment { genesis, addresses, evidence, incumbent_address, member_config, .. } = assignment;
         let plan = MemoryPlan::new(genesis.geometry, genesis.sector_count, &member_config);
         let table = self.map_table(plan, assignment.table_budget_bytes)?;
-        let table_range = table.get_range();
+        let mut table_range = table.get_range();
         let policy = JoinPolicy {
             incumbent: assignment
                 .incumbent_join_segment
@@ -42,6 +42,7 @@ impl Enclave {
         let mut service = Service::new(setup, policy, now).map_err(create_error)?;
         service.set_lease_support(self.supports_join_leases);
         self.domain.into_iter().for_each(|domain| service.get_member_mut().set_domain(now, domain));
+        table_range.metadata_addresses = service.get_member().list_metadata_addresses();
         let profile = MemberProfile {
             identity,
             array_id,

@@ -150,6 +150,12 @@ impl Member {
         Ok(member)
     }
 
+    /// Returns the addresses of the cells' counters and of their headers. Both are ordered by sector, start without
+    /// resident memory, and never move.
+    pub fn list_metadata_addresses(&self) -> [std::ops::Range<usize>; 2] {
+        self.storage.list_metadata_addresses()
+    }
+
     pub fn role(&self) -> Role {
         self.role
     }

@@ -177,6 +177,11 @@ impl Storage {
         self.spares.remove_through(stable);
     }
 
+    pub fn list_metadata_addresses(&self) -> [Range<usize>; 2] {
+        let (counters, headers) = (self.counters.as_ptr_range(), self.headers.as_slice().as_ptr_range());
+        [counters.start.addr()..counters.end.addr(), headers.start.addr()..headers.end.addr()]
+    }
+
     pub fn get_cells(&self) -> Cells<'_> {
         Cells {
             bytes: (*self.table).as_ref(),
