@@ -101,4 +101,5 @@ and `list-unverified`, which now share it. The others are signatures, lists of a
 
 ## Mutations
 
-`scripts/run-mutations --check` shows only that a pattern matches. A type check of each mutant found that `one-gather-proves-loss` had not compiled since `give_up_sector` got a second parameter.
+`scripts/run-mutations --check` shows only that a pattern matches. A type check of all 485 mutants found two that earlier changes had broken, and that would have ended a mutation run:
+`one-gather-proves-loss` and `unverified-copy-replaces-lost-home`.
