@@ -3,9 +3,10 @@
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 import pytest
+from google.protobuf.message import Message
+from ramvault.v1.volume_pb2 import ReadRequest
 
 import ramvault
 from conftest import CAPACITY, Cluster
@@ -107,9 +108,11 @@ def test_writes_alone_keep_the_unsettled_tickets_bounded(
 ) -> None:
     send_call, revoked_counts = volume._call, []
 
-    def lose_write_response(method: str, request: Any, *arguments: Any) -> Any:
-        response = send_call(method, request, *arguments)
-        if method == "Read":
+    def lose_write_response(
+        method: str, request: Message, response_type: type[Message], deadline: float
+    ) -> Message:
+        response = send_call(method, request, response_type, deadline)
+        if isinstance(request, ReadRequest):
             revoked_counts.append(len(request.revoked_tickets))
         if method == "Write":
             raise ramvault.OutcomeUnknownError
