@@ -200,6 +200,18 @@ impl Layout {
             && self.host_keys == other.host_keys
     }
 
+    /// Returns false if this layout differs from `base` only in arrays and spare addresses that `host_name` has no part
+    /// in. The hosts of the first array decide each generation, so every one affects them.
+    pub(crate) fn affects_host(&self, base: &Self, host_name: &str) -> bool {
+        let has_host = |array: &ArrayLayout| array.iter_hosts().any(|host| host == host_name);
+        let mut arrays = self.arrays.iter().zip(&base.arrays);
+        has_host(self.get_first_array().1)
+            || arrays.any(|(array, old)| (has_host(array) || has_host(old)) && array != old)
+            || self.spare_addresses.get(host_name) != base.spare_addresses.get(host_name)
+            || (self.standby_policy, self.enclave_limit) != (base.standby_policy, base.enclave_limit)
+            || (&self.volumes, &self.host_keys) != (&base.volumes, &base.host_keys)
+    }
+
     /// Checks a layout that another process has sent.
     pub(crate) fn validate(&self) -> Result<()> {
         self.check_sizes().and_then(|()| self.check_geometry())
@@ -209,5 +221,28 @@ impl Layout {
     fn check_sizes(&self) -> Result<()> {
         self.check_volumes()?;
         self.standby_policy.validate()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_move_affects_the_hosts_of_its_array_and_the_acceptors() {
+        let [_, mut base, _] = create_volume_generations();
+        for (index, array) in base.arrays.iter_mut().enumerate() {
+            array.members.iter_mut().for_each(|member| member.host = format!("h{index}"));
+        }
+        base.arrays[1].members[0].host = "source".to_owned();
+        let mut layout = base.clone();
+        layout.arrays[1].members[0].host = "target".to_owned();
+        let hosts = ["h0", "h1", "source", "target", "h2", "idle"];
+        assert_eq!(
+            hosts.map(|host| layout.affects_host(&base, host)),
+            [true, true, true, true, false, false]
+        );
+        layout.standby_policy.grace_seconds += 1;
+        assert!(layout.affects_host(&base, "h2"));
     }
 }

@@ -63,7 +63,7 @@ pub(super) struct Service {
     layout: Mutex<Option<Arc<Layout>>>,
     /// What led to `layout`, for the hosts that a publication has not reached yet.
     layout_change: Mutex<Option<Arc<LayoutChange>>>,
-    /// Saving `layout` has failed, and is retried.
+    /// Saving `layout` has failed or was deferred.
     is_layout_unsaved: AtomicBool,
     /// The layout may be from a restored state file, so it permits no voter to leave.
     is_layout_unconfirmed: AtomicBool,

@@ -187,11 +187,14 @@ impl Service {
         self.apply_plan(&layout);
         self.reserve_memory(&layout);
         tracing::info!(generation = layout.generation, "layout applied");
+        let base = self.get_layout();
         *self.layout_change.lock() =
-            self.get_layout().and_then(|base| LayoutChange::new(&base, &layout)).map(Arc::new);
+            base.as_ref().and_then(|base| LayoutChange::new(base, &layout)).map(Arc::new);
+        let is_affected = base.is_none_or(|base| layout.affects_host(&base, &self.config.name));
         *self.layout.lock() = Some(layout);
         self.is_bootstrapping.store(false, Relaxed);
-        self.save_layout();
+        // Saving costs more than all the rest. `refresh_local_state` does it once for several generations.
+        if is_affected { self.save_layout() } else { self.is_layout_unsaved.store(true, Relaxed) }
     }
 
     /// A failure is no error: a host that restarts with an older layout ends no voter without permission.
