@@ -81,3 +81,7 @@ One idle 32-vCPU AMD EPYC VM, filled volumes, one run each. Small is 3 arrays an
 | `close` after a write | 1.7 | 2.4 | 9.4 | 5.8 |
 
 A first read now costs what a repeated one does, because the signer loads a volume that fits. The small `upgrade` is 46% slower; its cause was not traced. `write`, `demo` and the large `upgrade` were not timed.
+
+The cause of the slower `upgrade` is the spare address. A host has one, so its home enclave and its cache enclave hand over in turn: 26 steps of 100 to 150 ms, where release 0.3.0 had 13 for all arrays at once.
+Each step also waited for a poll of 100 ms, which now starts at 20 ms. On 12 CPUs, with three upgrades per run: 2.8 to 3.3 s for 0.3.0 (two runs), 3.8 to 4.6 s before that change, and 3.8 to 4.2 s after it (two runs). That is within the noise.
+A second spare address would be a fifth enclave on a machine, so the steps stay.

@@ -99,6 +99,8 @@ On 13 hosts, one daemon's anonymous memory under 800 scrapes:
 
 It was no leak: each request has a new thread, and each heap keeps its peak. A daemon has two, so that a status request need not wait for a thread of lower priority that holds the only one.
 
+[Later runs](control-plane-scale.md) have 1,000 daemons.
+
 ## Limits
 
 - If all five controllers are down, nothing heals until a `move --dead` replaces one.

@@ -78,6 +78,27 @@ With `--members-per-enclave 8`, which lifts that limit, the groups allow it. One
 
 The p99 misses the target of twice the steady one. It rises even for 15 MiB, so I suspect the daemons, which all apply each generation and answer each poll at once on the signer's CPUs. That is not traced.
 
+### Dividing a group
+
+The argument above holds for 16 hosts, but a doubled fleet stayed empty too. So the planner now gets parts of enclaves: the members of one part of a group. Moving one needs no new step, because a group is only a set of equal addresses.
+
+| option | result |
+|---|---|
+| **One part per disjoint set of hosts**, the rule of `create` | The default. It keeps the limit of 3 enclaves and the number of sets |
+| **`--members-per-enclave N`** | For fewer added hosts. It lifts the limit, so it cannot be the default |
+| An enclave with different slots of different arrays | Not built. 3 hosts would need one enclave each, but the supervisor and the standbys take an enclave for one slot |
+
+Release builds, 64 homes and 192,000 sectors on 13 hosts, 2,000 updates/s. All processes share 12 CPUs. One run each, with no error and 6 standbys per array afterwards.
+
+| hosts | command | home members per host | enclaves of members | moved | duration | p99 of each second meanwhile, against 0.7 to 0.9 ms |
+|---|---|---|---|---|---|---|
+| 16 | default | 13 with 64, and 3 with none | 1 or 2 | 3 | 1.9 s | 17 to 24 ms |
+| 16 | `--members-per-enclave 8` | 8 with 48 and 8 with 56 (7.7%) | 7 on a new host | 147 | 7.3 s | 10 to 30 ms |
+| 16 | the same, with the daemons and the command on 4 CPUs of their own | the same | | 147 | 7.5 s | 1.2 to 6.7 ms, median 1.5 |
+| 26 | default | 32 each | 1 or 2 | 416, the minimum | 18 s | 14 to 52 ms |
+
+So the suspicion about the p99 was right. `status` alone raises it to about 20 ms, because 16 daemons answer at once at a raised priority, and to 1.3 ms on their own CPUs. The worst second still misses twice the steady p99.
+
 ## Parity
 
 `10 + p` slots with at most `p` per domain need `p = 5` in three domains and `p = 4` in four. Three domains are then full, so their standbys [serve only their own domain](zones.md).
