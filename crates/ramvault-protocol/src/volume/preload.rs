@@ -29,6 +29,8 @@ struct HomeCursor {
 pub(super) struct Preload {
     /// The sectors of which attach found only the label. The most recently written is last, and is loaded first.
     lines: VecDeque<u32>,
+    /// How many of the last `lines` have not been requested before.
+    untried_line_count: usize,
     open_line_count: usize,
     /// The lines in bulk reads. A sector keeps its line while it has no value, and a line that it gets later is not loaded.
     requested_lines: BTreeMap<SectorIndex, EntryKey>,
@@ -57,6 +59,7 @@ impl Preload {
 
     pub fn add_line(&mut self, sector: u32) {
         self.lines.push_back(sector);
+        self.untried_line_count += 1;
     }
 
     fn add_failed_read(&mut self, HomeLocation { home, index: SectorIndex(index) }: HomeLocation) {
@@ -107,7 +110,9 @@ impl<C> VolumeState<C> {
             return;
         }
         self.preload_lines();
-        while let Some(batch_length) = self.get_bulk_batch_length()
+        // The homes follow the lines, and so the callers' loads of their hot sectors, which they would delay.
+        while self.preload.untried_line_count == 0
+            && let Some(batch_length) = self.get_bulk_batch_length()
             && let cursors = &self.preload.cursors
             && let Some(position) =
                 cursors.iter().position(|cursor| self.can_start_bulk_read(cursor.home, cursors.len()))
@@ -117,16 +122,17 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// It does not wait for the callers' loads of lines: those last until the hot lines are in memory.
+    /// The replies delay acknowledgments. So beside callers, one batch is read while no other line is, and only if the
+    /// whole volume is kept: otherwise a line is soon read for its use or its eviction.
     fn preload_lines(&mut self) {
-        let (cache, is_busy) = (self.layout.cache_array(), self.awaited_write_count > 0);
-        // The replies would delay acknowledgments, and under load a line is soon read for its use or its eviction.
-        let should_yield = !self.config.keep_volume_in_memory && (is_busy || self.open_load_count > 0);
-        if should_yield || !self.can_answer_reads(cache) {
+        let cache = self.layout.cache_array();
+        let is_busy = self.awaited_write_count > 0 || self.open_load_count > 0;
+        if (is_busy && !self.config.keep_volume_in_memory) || !self.can_answer_reads(cache) {
             return;
         }
         let batch_length = self.config.limits.preload_sectors.div_ceil(LINE_BATCH_COUNT);
         while !self.preload.lines.is_empty()
+            && !(is_busy && self.arrays[cache].open_load_count > 0)
             && !Cap::PreloadSectors
                 .mark_if(self.preload.open_line_count > (LINE_BATCH_COUNT - 1) * batch_length)
         {
@@ -134,6 +140,7 @@ impl<C> VolumeState<C> {
             while lines.len() < batch_length
                 && let Some(sector) = self.preload.lines.pop_back()
             {
+                self.preload.untried_line_count = self.preload.untried_line_count.saturating_sub(1);
                 let Some(key) = self.sectors.find_key(sector) else { continue };
                 let entry = &mut self.sectors[key];
                 if let Some(line) = entry.line.filter(|_| entry.value.is_none() && !entry.is_loading) {

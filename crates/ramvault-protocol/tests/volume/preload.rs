@@ -101,6 +101,38 @@ fn no_body_is_loaded_in_the_background_while_a_caller_waits_for_a_commit() {
     assert_eq!(simulation.signers[successor].state.get_unloaded_count(), 0);
 }
 
+fn start_successor_that_keeps_400_lines() -> (Simulation, usize) {
+    let config = VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() };
+    let mut simulation = Simulation::new(1_024, 2, 1_024, config);
+    let signer = simulation.attach_signer();
+    simulation.commit_writes(signer, 0..400);
+    let successor = start_successor(&mut simulation);
+    (simulation, successor)
+}
+
+#[test]
+fn beside_a_caller_the_lines_load_one_batch_at_a_time_and_before_the_homes() {
+    let (mut simulation, successor) = start_successor_that_keeps_400_lines();
+    simulation.run_arrays(successor, &[0, 1]);
+    // Its function does not return, so the update stays open.
+    simulation.begin_update(successor, 3);
+    simulation.run_round_trip(successor, CACHE);
+    assert_eq!(list_requested_sectors(&simulation, successor), Vec::from_iter((240..272).rev()));
+    assert_eq!(simulation.get_counters(successor).home_read_count, 0);
+    simulation.run_all_arrays(successor);
+    assert_eq!(simulation.signers[successor].state.get_unloaded_count(), 0);
+}
+
+#[test]
+fn a_line_that_stays_unavailable_does_not_keep_the_homes_from_loading() {
+    let (mut simulation, successor) = start_successor_that_keeps_400_lines();
+    simulation.arrays[CACHE].body_fault = Some((1_023, ReadError::Unavailable(*UNAVAILABILITY)));
+    for _ in 0..100 {
+        (0..=CACHE).for_each(|array| _ = simulation.run_round_trip(successor, array));
+    }
+    assert_eq!(simulation.signers[successor].state.get_unloaded_count(), 1);
+}
+
 #[test]
 fn attach_times_out_only_while_no_line_arrives() {
     for (delay, is_serving) in [(7 * SECOND, true), (9 * SECOND, false)] {
