@@ -5,6 +5,14 @@ use super::sectors::EntryKey;
 use super::{MAX_BATCH_SECTORS, OperationId, VolumeLayout, VolumeState, VolumeVersion};
 use crate::SectorIndex;
 
+/// The open operations, for which the homes' commands may be held back to fill batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    pub operation_count: usize,
+    /// The loads and direct writes. Writes to the cache array fill no home's batch.
+    pub home_count: usize,
+}
+
 pub(super) struct LinePool {
     /// Includes lines whose release is uncommitted: the cache array commits it before any reuse.
     pub free_lines: Vec<SectorIndex>,
@@ -70,10 +78,13 @@ impl<C> VolumeState<C> {
         true
     }
 
-    /// The open loads and direct writes, for which the homes' commands may be held back to fill batches. Writes to the
-    /// cache array fill none. It is 0 while a write waits for a line, because it then waits for those very commands.
-    pub fn get_backlog_count(&self) -> usize {
-        if self.lines.waiters.is_empty() { self.open_load_count + self.direct_operation_count } else { 0 }
+    /// It is empty while a write waits for a line, because the backlog then waits for the homes' commands.
+    pub fn get_backlog(&self) -> Backlog {
+        if !self.lines.waiters.is_empty() {
+            return Backlog::default();
+        }
+        let home_count = self.open_load_count + self.direct_operation_count;
+        Backlog { operation_count: self.get_open_operation_count(), home_count }
     }
 
     pub fn get_line_waiter_count(&self) -> usize {

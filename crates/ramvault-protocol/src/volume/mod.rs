@@ -79,6 +79,7 @@ pub use layout::{
     compute_home_sector_count,
 };
 pub use lifecycle::AttachCondition;
+pub use lines::Backlog;
 pub use listing::LISTING_PAGE_SECTORS;
 pub use offer::{CopyOutcome, MAX_OFFERED_COPIES, OfferMode};
 pub use operation::{

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::ArrayEvent;
 use ramvault_protocol::volume::{
-    ArrayName, InvalidArgument, Operation, Overload, SectorWrite, UnavailableCause, VolumeConfig,
+    ArrayName, Backlog, InvalidArgument, Operation, Overload, SectorWrite, UnavailableCause, VolumeConfig,
     VolumeError, VolumeStatus, WriteRouting,
 };
 
@@ -210,9 +210,9 @@ fn writes_that_wait_for_a_line_delay_no_write_back() {
     let signer = simulation.attach_signer();
     simulation.write_batch(signer, &Vec::from_iter(0..16));
     simulation.read(signer, 20);
-    assert_eq!(simulation.signers[signer].state.get_backlog_count(), 1);
+    assert_eq!(simulation.signers[signer].state.get_backlog(), Backlog { operation_count: 2, home_count: 1 });
     simulation.write_batch(signer, &[16, 17]);
-    assert_eq!(simulation.signers[signer].state.get_backlog_count(), 0);
+    assert_eq!(simulation.signers[signer].state.get_backlog(), Backlog::default());
 }
 
 #[test]
@@ -223,8 +223,8 @@ fn only_operations_that_wait_for_a_home_are_its_backlog() {
         (0..3).for_each(|sector| _ = simulation.write(signer, sector));
         simulation.read(signer, 20);
         simulation.run_confirmations(signer);
-        assert_eq!(simulation.signers[signer].state.get_backlog_count(), expected_count);
+        assert_eq!(simulation.signers[signer].state.get_backlog().home_count, expected_count);
         simulation.run_all_arrays(signer);
-        assert_eq!(simulation.signers[signer].state.get_backlog_count(), 0);
+        assert_eq!(simulation.signers[signer].state.get_backlog().home_count, 0);
     }
 }

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use ramvault_protocol::volume::Backlog;
 use ramvault_protocol::{ArrayCommand, Timestamp};
 
 /// This many open operations are no backlog, and hold no command back.
@@ -11,6 +12,10 @@ const UNBATCHED_OPERATIONS: usize = 256;
 const MAX_BATCH_SECTORS: usize = 128;
 /// A batch that does not fill waits this long for each sector of its size.
 const DELAY_PER_SECTOR: Duration = Duration::from_micros(250);
+/// Batches leave together, at an interval of this for each open operation, so that homes share packets. It is about an
+/// eighth of the time for which those operations queue at the peak rate.
+const INTERVAL_PER_OPERATION: Duration = Duration::from_nanos(500);
+const MAX_INTERVAL: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 struct Batch {
@@ -24,11 +29,16 @@ pub(super) struct HomeBatches {
     batches: Vec<Batch>,
     /// The homes whose batch has commands.
     pending_homes: Vec<usize>,
+    last_send_time: Timestamp,
 }
 
 impl HomeBatches {
     pub fn new(home_count: usize) -> Self {
-        Self { batches: (0..home_count).map(|_| Batch::default()).collect(), pending_homes: Vec::new() }
+        Self {
+            batches: (0..home_count).map(|_| Batch::default()).collect(),
+            pending_homes: Vec::new(),
+            last_send_time: Timestamp::ZERO,
+        }
     }
 
     pub fn push_command(&mut self, now: Timestamp, home: usize, command: ArrayCommand) {
@@ -51,11 +61,17 @@ impl HomeBatches {
     pub fn take_commands(
         &mut self,
         now: Timestamp,
-        open_operation_count: usize,
+        backlog: Backlog,
         mut send: impl FnMut(usize, ArrayCommand),
     ) -> Timestamp {
-        let backlog = open_operation_count.saturating_sub(UNBATCHED_OPERATIONS);
-        let full_count = (backlog / self.batches.len()).min(MAX_BATCH_SECTORS);
+        let excess_count = backlog.operation_count.saturating_sub(UNBATCHED_OPERATIONS);
+        let send_time =
+            self.last_send_time + (INTERVAL_PER_OPERATION * excess_count as u32).min(MAX_INTERVAL);
+        if now < send_time && !self.pending_homes.is_empty() {
+            return send_time;
+        }
+        let full_count = (backlog.home_count.saturating_sub(UNBATCHED_OPERATIONS) / self.batches.len())
+            .min(MAX_BATCH_SECTORS);
         let (delay, mut deadline) = (DELAY_PER_SECTOR * full_count as u32, Timestamp::MAX);
         self.pending_homes.retain(|&home| {
             let batch = &mut self.batches[home];
@@ -64,6 +80,7 @@ impl HomeBatches {
                 deadline = deadline.min(batch.start + delay);
             } else {
                 batch.commands.drain(..).for_each(|command| send(home, command));
+                self.last_send_time = now;
             }
             should_wait
         });
@@ -88,8 +105,29 @@ mod tests {
     }
 
     fn take_homes(batches: &mut HomeBatches, now: Timestamp, open_count: usize) -> (Timestamp, Vec<usize>) {
+        take_backlog_homes(batches, now, Backlog { operation_count: open_count, home_count: open_count })
+    }
+
+    fn take_backlog_homes(
+        batches: &mut HomeBatches,
+        now: Timestamp,
+        backlog: Backlog,
+    ) -> (Timestamp, Vec<usize>) {
         let mut homes = Vec::new();
-        (batches.take_commands(now, open_count, |home, _| homes.push(home)), homes)
+        (batches.take_commands(now, backlog, |home, _| homes.push(home)), homes)
+    }
+
+    #[test]
+    fn behind_a_backlog_of_the_cache_array_the_homes_get_their_commands_together() {
+        let mut batches = create_batches(&[0]);
+        let backlog = Backlog { operation_count: UNBATCHED_OPERATIONS + 2_000, home_count: 2 };
+        assert_eq!(take_backlog_homes(&mut batches, NOW, backlog), (Timestamp::MAX, vec![0]));
+        let deadline = NOW + Duration::from_millis(1);
+        for home in [1, 0] {
+            batches.push_command(NOW, home, ArrayCommand::Read { token: 0, sector: SectorIndex(0) });
+            assert_eq!(take_backlog_homes(&mut batches, NOW, backlog), (deadline, vec![]));
+        }
+        assert_eq!(take_backlog_homes(&mut batches, deadline, backlog), (Timestamp::MAX, vec![1, 0]));
     }
 
     #[test]

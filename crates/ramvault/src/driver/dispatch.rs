@@ -17,8 +17,9 @@ use super::senders::{Job, SenderPool};
 const MIN_ENCODE_JOB_SECTORS: usize = 8;
 /// From this many sectors, a write takes longer than waking another sender thread.
 const MIN_LARGE_SEND_SECTORS: usize = 16;
-/// If no small job returns for this long, the polling senders probably wait for a CPU.
-const STALL_TIMEOUT: Duration = Duration::from_micros(100);
+/// If no small job returns for this long, the polling senders probably wait for a CPU. A shorter time would also pass
+/// behind large jobs, when the volume thread has the least time to spare.
+const STALL_TIMEOUT: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct Dispatcher {

@@ -6,6 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Instant;
 use std::{io, mem};
 
+use ramvault_protocol::volume::Backlog;
 use ramvault_protocol::{ArrayCommand, Timestamp};
 
 use super::array::Reports;
@@ -159,8 +160,8 @@ impl Arrays for Network {
         }
     }
 
-    fn send(&mut self, now: Timestamp, open_operation_count: usize, reports: &mut Reports) {
-        self.batch_deadline = self.batches.take_commands(now, open_operation_count, |array, command| {
+    fn send(&mut self, now: Timestamp, backlog: Backlog, reports: &mut Reports) {
+        self.batch_deadline = self.batches.take_commands(now, backlog, |array, command| {
             self.homes[self.thread_indexes[array]].queued_commands.push((array, command));
         });
         // The homes go first, because an operation that waits for a read still has its commit ahead.

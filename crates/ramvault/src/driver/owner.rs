@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use ramvault_protocol::volume::{TableJob, VolumeState, VolumeStatus};
+use ramvault_protocol::volume::{Backlog, TableJob, VolumeState, VolumeStatus};
 use ramvault_protocol::{ArrayCommand, ArrayEvent, Timestamp};
 use smallvec::SmallVec;
 
@@ -36,7 +36,7 @@ pub(super) trait Arrays {
     fn wait_for_input(&mut self, deadline: Timestamp);
     fn receive(&mut self, now: Timestamp, reports: &mut Reports);
     fn queue_command(&mut self, now: Timestamp, array: usize, command: ArrayCommand);
-    fn send(&mut self, now: Timestamp, open_operation_count: usize, reports: &mut Reports);
+    fn send(&mut self, now: Timestamp, backlog: Backlog, reports: &mut Reports);
     /// Returns `delivery` if no other thread can run it. Otherwise a later report counts it as finished.
     fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery>;
     /// Disconnects, and waits for the threads.
@@ -153,7 +153,7 @@ impl Owner {
                 ];
                 deadline = deadlines.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
             }
-            arrays.send(now, self.volume.get_backlog_count(), &mut reports);
+            arrays.send(now, self.volume.get_backlog(), &mut reports);
             let can_sleep = now >= polling_deadline && reports.is_empty() && mailbox.prepare_sleep();
             if is_idle && !can_sleep {
                 mailbox::yield_cpu();

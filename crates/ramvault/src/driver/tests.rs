@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures_channel::oneshot::Canceled;
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::volume::{
-    ExportCommand, ExportPhase, Operation, Outcome, SectorWrite, UpdateDecision, VolumeConfig, VolumeLayout,
-    VolumeState,
+    Backlog, ExportCommand, ExportPhase, Operation, Outcome, SectorWrite, UpdateDecision, VolumeConfig,
+    VolumeLayout, VolumeState,
 };
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayProbe, StoredValue, Timestamp};
 use shuttle::future::block_on;
@@ -118,7 +118,7 @@ impl Arrays for ModelArrays {
         assert!(self.commands.send(Some((array, command))).is_ok());
     }
 
-    fn send(&mut self, _: Timestamp, _: usize, _: &mut Reports) {}
+    fn send(&mut self, _: Timestamp, _: Backlog, _: &mut Reports) {}
 
     fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery> {
         Some(delivery)
@@ -390,7 +390,7 @@ impl Arrays for IterationCounter<'_> {
         self.events.push((array, event));
     }
 
-    fn send(&mut self, _: Timestamp, _: usize, _: &mut Reports) {}
+    fn send(&mut self, _: Timestamp, _: Backlog, _: &mut Reports) {}
 
     fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery> {
         Some(delivery)
