@@ -132,6 +132,9 @@ impl DelayMeter {
         sums.open_count = sums.open_count * decay + window.total_open_count as f64;
         // Both are Little's law. The latency overstates the delay after a stall, and the rate beside a silent home.
         let seconds_per_call = (sums.queue_seconds / sums.open_count).min(sums.seconds / sums.sample_count);
+        // One window of fast calls must not end the estimate: the next would rest on a single batch, and so vary widely.
+        let mean_queue_delay =
+            Duration::try_from_secs_f64(sums.queue_seconds / sums.sample_count).unwrap_or_default();
         let has_backlog =
             open_count.max(window.total_open_count / window.sample_count) >= MIN_BACKLOG_COUNT / 2;
         self.window_start_time = has_backlog.then_some(now);
@@ -139,7 +142,28 @@ impl DelayMeter {
             min_latency,
             queue_delay,
             delay_per_call: Duration::try_from_secs_f64(seconds_per_call).unwrap_or_default(),
-            expiry_time: now.saturating_add(queue_delay.max(MIN_LIFETIME)),
+            expiry_time: now.saturating_add(queue_delay.max(mean_queue_delay).max(MIN_LIFETIME)),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_of_fast_calls_does_not_shorten_the_estimate_of_a_long_backlog() {
+        const OPEN_COUNT: usize = 4_096;
+        let (mut meter, mut now) = (DelayMeter::default(), Timestamp::ZERO);
+        let mut finish_calls = |count, latency_ms, interval_ms| {
+            now += Duration::from_millis(interval_ms);
+            (0..count).for_each(|_| meter.record_success(Duration::from_millis(latency_ms), OPEN_COUNT));
+            meter.update_estimate(now, OPEN_COUNT)
+        };
+        finish_calls(1, 1, 0);
+        (0..100).for_each(|_| _ = finish_calls(128, 2_880, 90));
+        finish_calls(WINDOW_SAMPLE_COUNT, 1, 1);
+        let delay = finish_calls(128, 2_880, 200).delay_per_call * OPEN_COUNT as u32;
+        assert!((2_700..3_100).contains(&delay.as_millis()), "{delay:?}");
     }
 }
