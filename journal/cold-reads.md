@@ -19,3 +19,31 @@ I had expected a gain on a healthy network too, and there is none. It costs up t
 On one machine, the first 10 s after a cold start have a p99 of 15 to 19 ms, against 3.2 to 3.7 ms in release 0.1.0. This rule was my first suspect, so I timed both rules alternately:
 15.8, 13.5 and 16.3 ms with all 13, and 10.7, 11.4 and 18.6 ms with 10. The ranges overlap, and the medians differ by about a third of the gap.
 [A later profile](one-machine-limits.md) found the rest: the machine cannot wake that many unpinned members.
+
+## Rounds
+
+**Problem.** Each cold read was one packet to each of 13 enclaves, so 2,000 reads/s sent 26,000 packets/s, [three times the commits'](shared-enclaves-across-machines.md). A writer's own limit of two open requests merges nothing, because 64 arrays each have one.
+
+| option | verdict |
+|---|---|
+| Share the commit's packets | Impossible in the default layout: the cache array has its own enclaves |
+| Ask 10 members | Saves 23% at most, and gives up the result above |
+| Count the open rounds of a thread | A silent array's round never ends, so it needs a timeout anyway |
+| **While a read is open, a thread's next commands wait for its answer or one round trip** | A lone read never waits, and the interval follows the network and the members' load |
+
+A userspace link with a round trip of 2 ms joined the signer to a local cluster of 1 million sectors, on 12 CPUs of a busy machine. The signer had a read cache and 2 home threads, as on 8 cores. The link's process is a bottleneck, as the tunnels were. One run each, at 20,000 updates/s:
+
+| interval | hot: p50; p99, ms | thousand packets/s | uniform: p50; p99, ms |
+|---|---|--:|---|
+| none | 9.4; 33 | 39 | 46; 90 |
+| half a round trip | 3.7; 10.7 | 33 | 25; 44 |
+| **a round trip** | 3.6; 10.1 | 30 | 16; 30 |
+| the same, with 1 home thread | 3.4; 9.1 | 26 | |
+
+About 21,000 of those packets are the commits', by estimate, so the reads' share is halved. Over loopback, with 8 home threads on 32 idle vCPUs, it changes little: 100,000 reads/s had a p99 of 7.5 against 8.1 ms, and 188,000 against 216,000 packets/s.
+
+Only the arrays of one thread share packets. Homes were sorted by a lane of four, but an enclave has at most two, so two threads could each have both. They are now sorted by the lane's low bits first.
+
+## The read cache of a large volume
+
+The default of 49,152 sectors holds the hot 1% of 3 million. On 10 million it holds less than half, and the others are cold reads. It now grows to 1/64 of a volume that does not fit, within an eighth of the available memory. This was not measured by itself.

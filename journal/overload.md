@@ -85,3 +85,31 @@ So the goodput misses 90% in three of four runs. At the higher rate, 0.1% of the
 ## A later check
 
 On `33c294e1` and an otherwise idle machine, one run of the overload script had 77,365 updates/s with deadlines and 102,089 without, which is 76%, and fails it. It had passed with a budget of half the deadline. The budget of a third is the likely cause; values between the two were not tried.
+
+## The cause of that failure
+
+**Wrong guess:** the budget. With deadlines of 50, 75 and 150 ms, which are budgets of 17, 25 and 50 ms, the goodput was 75,000, 72,000 and 65,000/s. Without a deadline it was 127,000/s on a fresh volume, and 65,000/s on the next attach. Half of the 8 CPUs were idle.
+
+There were two causes.
+
+1. **One sender thread.** Eight cores got one, and it was fully busy: it encodes and writes everything for the cache array. The run without deadlines came first, when the hot sectors had no line, so its backlog sent them to their homes and past that thread. There is now one sender per two cores. They sleep without a job, and as many poll as before.
+2. **A cold read waited 32 ms in the signer.** A home's batch was its share of all open operations. Nine tenths of those were writes to the cache array, so no batch filled, and each waited for its timeout. The calls that followed such a read were the late refusals and the unknown outcomes. The share is now that of the operations that wait for homes.
+
+The script's setup, with 150,000 `update_many` calls offered per second for 3 s. The 8 CPUs were otherwise idle, but the machine's other 20 were saturated, and equal runs differ by 15%. A cell has one value per run.
+
+| configuration | thousand successes/s, no deadline | with 50 ms | `OutcomeUnknown`, % of calls | p99 of a refusal |
+|---|---|---|---|---|
+| before | 127, 65 | 75, 76, 58 | under 0.01 | 43 to 47 ms |
+| 4 senders | 111, 107 | 95 | 0.37 | 47 ms |
+| that, and a budget of half | | 80 | 1.9 | 41 ms |
+| 4 senders, and no hold at all | | 91 | 0 | 3 us |
+| **both changes** | 91, 110, 97 | 99, 101 | 0.015, 0 | 3 us |
+| the same at 600,000/s | 86 | 92 | 0 | 1 us |
+| that, and a budget of 40% | | 98 | 0.1 | 1 us |
+
+So the budget stays a third.
+
+## An estimate that expired between two batches
+
+The slow link's run failed once in four, with 13 refusals for an estimate of 4.0 s against a real delay of 2.8 s. A trace of the estimate showed two resets in 30 s: one window of fast calls shortened its lifetime to 100 ms, and the next batch came later.
+After a reset, the estimate rests on one batch. The lifetime is now at least the mean queue delay, and the next trace had no reset and stayed below 3.3 s. The failure itself did not recur in either run, so this cause is inferred.
