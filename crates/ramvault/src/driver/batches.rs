@@ -7,7 +7,7 @@ use ramvault_protocol::volume::Backlog;
 use ramvault_protocol::{ArrayCommand, Timestamp};
 
 /// This many open operations are no backlog, and hold no command back.
-const UNBATCHED_OPERATIONS: usize = 256;
+pub(super) const UNBATCHED_OPERATIONS: usize = 256;
 /// One read request, or two entries.
 const MAX_BATCH_SECTORS: usize = 128;
 /// A batch that does not fill waits this long for each sector of its size.

@@ -17,9 +17,10 @@ use super::senders::{Job, SenderPool};
 const MIN_ENCODE_JOB_SECTORS: usize = 8;
 /// From this many sectors, a write takes longer than waking another sender thread.
 const MIN_LARGE_SEND_SECTORS: usize = 16;
-/// If no small job returns for this long, the polling senders probably wait for a CPU. A shorter time would also pass
-/// behind large jobs, when the volume thread has the least time to spare.
-const STALL_TIMEOUT: Duration = Duration::from_millis(1);
+/// If no small job returns for this long, the polling senders probably wait for a CPU.
+const STALL_TIMEOUT: Duration = Duration::from_micros(100);
+/// Under a backlog, small jobs also wait behind large ones, and the volume thread has no time to spare.
+const BACKLOG_STALL_TIMEOUT: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Dispatcher {
@@ -27,8 +28,9 @@ pub(super) struct Dispatcher {
     pub senders: Option<SenderPool>,
     /// The small jobs that have not returned.
     small_job_count: usize,
-    /// From this time the volume thread runs queued small jobs by itself.
-    stall_time: Timestamp,
+    /// When a small job last returned, or the first of the open ones was submitted.
+    progress_time: Timestamp,
+    pub has_backlog: bool,
     /// When `start_sends` must run again, unless a job returns first.
     pub deadline: Option<Timestamp>,
 }
@@ -48,13 +50,14 @@ impl Dispatcher {
     /// Passes on every waiting session, and writes to at most one on this thread.
     pub fn start_sends(&mut self, now: Timestamp, transport: &mut Transport) {
         let own_job = self.submit_sends(now, transport).or_else(|| self.take_stalled_job(now));
+        let stall_time = self.get_stall_time();
         self.deadline = match own_job {
             Some(mut job) => {
                 job.run();
                 transport.finish_send_job(now, job);
                 Some(now)
             }
-            None => (self.small_job_count > 0 && now < self.stall_time).then_some(self.stall_time),
+            None => (self.small_job_count > 0 && now < stall_time).then_some(stall_time),
         };
     }
 
@@ -68,7 +71,7 @@ impl Dispatcher {
                 }
                 Some(senders) if senders.get_polling_count() > 0 => {
                     if self.small_job_count == 0 {
-                        self.stall_time = now + STALL_TIMEOUT;
+                        self.progress_time = now;
                     }
                     self.small_job_count += 1;
                     senders.submit_small_job(job);
@@ -78,8 +81,13 @@ impl Dispatcher {
         }
     }
 
+    /// From this time the volume thread runs queued small jobs by itself.
+    fn get_stall_time(&self) -> Timestamp {
+        self.progress_time + if self.has_backlog { BACKLOG_STALL_TIMEOUT } else { STALL_TIMEOUT }
+    }
+
     fn take_stalled_job(&mut self, now: Timestamp) -> Option<SendJob> {
-        let job = self.senders.as_ref().filter(|_| now >= self.stall_time)?.take_small_job()?;
+        let job = self.senders.as_ref().filter(|_| now >= self.get_stall_time())?.take_small_job()?;
         self.small_job_count -= 1;
         Some(job)
     }
@@ -95,7 +103,7 @@ impl Dispatcher {
     }
 
     pub fn record_finished_small_job(&mut self, now: Timestamp) {
-        self.stall_time = now + STALL_TIMEOUT;
+        self.progress_time = now;
         self.small_job_count -= 1;
     }
 }

@@ -10,7 +10,7 @@ use ramvault_protocol::volume::Backlog;
 use ramvault_protocol::{ArrayCommand, Timestamp};
 
 use super::array::Reports;
-use super::batches::HomeBatches;
+use super::batches::{HomeBatches, UNBATCHED_OPERATIONS};
 use super::delivery::Delivery;
 use super::dispatch::Dispatcher;
 use super::group::ArrayGroup;
@@ -170,6 +170,7 @@ impl Arrays for Network {
             // The send fails only after a panic, which `receive` reports.
             let _ = home.inputs.send_and_wake(commands, |wake| self.dispatcher.wake_thread(wake));
         }
+        self.dispatcher.has_backlog = backlog.operation_count > UNBATCHED_OPERATIONS;
         self.group.dispatch_sends(now, &mut self.dispatcher, reports);
     }
 
