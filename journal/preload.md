@@ -111,3 +111,37 @@ Until the lines were loaded, 80 to 100% of the calls were slow. Their load waite
 The lines now load beside those reads, in four short bulk batches, into pooled bodies. On 12 CPUs of an overloaded machine that took 0.6 to 0.7 s, with 1 million sectors; two batches took 0.85 s.
 
 Home threads now also yield every 25 us, and take 32 slots of the pool per lock. That machine was too noisy to show any effect of either, and **the p99 of a whole minute has not been measured with these changes**.
+
+## A scattered hot set
+
+**Problem.** The benchmark's hot set was the first 1% of the sectors, which this load reads first. Once it was scattered, the p99 of the first minute was **6 to 9 ms instead of 2.2**. There are two starts:
+
+- **The hot sectors are in their homes**, as after a fill or when the hot set has moved. Each first update reads its home, and takes a line, for which an old line is read and written back.
+- **The hot sectors are in lines**, as for the successor of a signer with the same traffic.
+
+The figures are from idle VMs with 32 AMD EPYC vCPUs, 3 million sectors and 20,000 updates/s from the attach, one run each. A run ended 3 or 4 s after the load, and **the minute's p99 is extrapolated** by repeating its last seconds.
+
+The window and the page faults are not the cause. These runs precede the changes below:
+
+| hot sectors, window in batches | minute's p99, ms | p99 of the first five seconds, ms | load, s |
+|---|--:|---|--:|
+| in homes, 8 | 7.7; 6.3 | 17, 10, 5.2, 4.0, 4.9; 12, 6.9, 4.1, 3.5, 3.1 | 6.8; 5.0 |
+| in homes, 4 | 9.0 | 16, 11, 4.1, 3.3, 3.5 | 7.9 |
+| in homes, 2 | 6.7 | 12, 5.4, 3.3, 2.9, 2.6 | 11.7 |
+| in homes, 8; prefault threads at `SCHED_IDLE` | 7.0 | 13, 8.3, 3.6, 3.3, 2.8 | 5.3 |
+| in homes, 4; that, and huge pages for the heap | 8.6 | 21, 12, 3.7, 3.3, 2.3 | 7.5 |
+| in lines, 8 | 3.4 | 7.8, 4.5, 4.0, 3.2, 2.7 | 4.4 |
+
+The first two seconds decide the minute, and the load of the lines ran during them. Its four batches are a closed loop on the volume thread and the cache array, so each of an update's five passes through them waited behind it.
+On 12 CPUs of a busy machine, with the hot sectors in lines, the first half second had:
+
+| the load of the lines | p50, ms | p99, ms |
+|---|--:|--:|
+| 4 batches of 32 | 5.4 | 13 |
+| 8 batches of 128, done in 0.6 s | 20 | 34 |
+| 1 batch of 16 | 2.5 | 8.7 |
+| none, and no load of the homes | 1.8 | 4.6 |
+
+So [the earlier decision](#the-lines) was wrong: the callers load their hot lines in the commits' packets, more cheaply than the load can do it for them. **Beside callers, one batch of lines is now read while no other line is, and the homes follow the lines.**
+
+A scheduler trace showed a second cost. Each chunk of the resident table grew the volume thread's heap, with 1,400 `mprotect` calls per second, and that thread slept 48 ms of each second on the process's `mmap_lock`. The table is now reserved at once. Its effect on the p99 was not measured by itself.
