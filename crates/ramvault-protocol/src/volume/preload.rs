@@ -132,7 +132,7 @@ impl<C> VolumeState<C> {
         }
         let batch_length = self.config.limits.preload_sectors.div_ceil(LINE_BATCH_COUNT);
         while !self.preload.lines.is_empty()
-            && !(is_busy && self.arrays[cache].open_load_count > 0)
+            && (!is_busy || self.arrays[cache].open_load_count == 0)
             && !Cap::PreloadSectors
                 .mark_if(self.preload.open_line_count > (LINE_BATCH_COUNT - 1) * batch_length)
         {
