@@ -91,7 +91,7 @@ pub struct VolumeArguments {
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u64).range(..=31_536_000))]
     refill_seconds: u64,
 
-    /// Spare shards per member at which writes pause [default: room for a spare of every sector, if it fits]
+    /// Spare shards per member of a home array at which writes pause [default: room for a spare of every sector, if it fits]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     spare_limit: Option<u64>,
 

@@ -56,7 +56,9 @@ fn the_spare_limit_is_lowered_until_the_volume_fits() {
         "does not fit",
     );
     let (cluster, _hosts) = deployment.create_volume(&arguments);
-    assert!(cluster.wait_for_reports().iter_members().all(|member| member.report.spare_limit == 6250));
+    assert!(
+        cluster.wait_for_reports().arrays[0].members.iter().all(|member| member.report.spare_limit == 6250)
+    );
 }
 
 #[test]

@@ -440,6 +440,23 @@ fn a_member_that_died_after_the_last_survey_counts_as_down() {
 }
 
 #[test]
+fn a_silent_cache_member_pauses_no_write_at_the_spare_limit_of_the_homes() {
+    let cluster = TestCluster::start_with(&[
+        "--arrays=1",
+        "--sectors=64",
+        "--spare-limit=1",
+        "--members-per-enclave=1",
+    ]);
+    let options = Options { write_routing: ramvault::WriteRouting::AlwaysCache, ..Default::default() };
+    let volume = cluster.attach_with_options(options).unwrap();
+    let pid = cluster.get_pid(1, 0);
+    send_signal(pid, Signal::STOP);
+    let result = (0..64).try_for_each(|sector| volume.write(sector, b"value").wait().map(drop));
+    send_signal(pid, Signal::CONT);
+    result.unwrap();
+}
+
+#[test]
 fn status_names_the_spare_limit_only_while_writes_pause() {
     let arguments = ["--arrays=1", "--sectors=64", "--spare-limit=1"];
     let cluster = TestCluster::start_with(&arguments);

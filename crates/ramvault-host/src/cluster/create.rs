@@ -86,7 +86,8 @@ impl VolumeOptions {
         let line_count = ramvault::get_cache_line_count(self.sector_count, self.cache_line_count);
         let min_rate = NonZeroU32::new(line_count.saturating_mul(CACHE_REFILLS_PER_S));
         let max_refill_rate = self.member_config.max_refill_rate.and_then(|rate| Some(rate).max(min_rate));
-        MemberConfig { max_refill_rate, ..self.member_config.clone() }
+        // Its table is small, and a pause at a lower `spare_limit` would stop every write of the volume.
+        MemberConfig { max_refill_rate, spare_limit: None, ..self.member_config.clone() }
     }
 
     /// Returns the geometry and sector count of each array.
@@ -281,11 +282,17 @@ impl HostSet {
         let place_arrays = |spare_limit| {
             let mut options = options.clone();
             options.member_config.spare_limit = spare_limit;
-            let shapes = Vec::from_iter(sizes.iter().map(|&(geometry, sector_count)| ArrayShape {
-                slot_count: geometry.slot_count(),
-                domain_limit: self.get_domain_limit(geometry),
-                member_bytes: compute_member_bytes((geometry, sector_count), &options.member_config),
-            }));
+            let cache_config = options.get_cache_member_config();
+            let configs =
+                std::iter::repeat_n(&options.member_config, options.array_count).chain([&cache_config]);
+            let shapes =
+                Vec::from_iter(sizes.iter().zip(configs).map(|(&(geometry, sector_count), config)| {
+                    ArrayShape {
+                        slot_count: geometry.slot_count(),
+                        domain_limit: self.get_domain_limit(geometry),
+                        member_bytes: compute_member_bytes((geometry, sector_count), config),
+                    }
+                }));
             plan_arrays(&shapes).map(|plan| (options, shapes, plan))
         };
         let lower_limits = SPARE_DIVISORS.map(|divisor| Some(u64::from(sizes[0].1).div_ceil(divisor)));
