@@ -60,14 +60,9 @@ impl ArrayGroup {
     }
 
     pub fn receive_messages(&mut self, now: Timestamp) {
-        while self.receive_message(now) {}
-    }
-
-    /// Returns false if there is none.
-    pub fn receive_message(&mut self, now: Timestamp) -> bool {
-        let Some((id, event)) = self.transport.poll_event(now) else { return false };
-        self.arrays[id.index()].handle_event(now, &self.transport, event);
-        true
+        while let Some((id, event)) = self.transport.poll_event(now) {
+            self.arrays[id.index()].handle_event(now, &self.transport, event);
+        }
     }
 
     pub fn finish_receive(&mut self, now: Timestamp, reports: &mut Reports) {

@@ -5,14 +5,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use ramvault_protocol::ArrayCommand;
-use ramvault_protocol::volume::Body;
 
 use super::array::{ArrayConnection, Reports};
 use super::group::ArrayGroup;
 use super::mailbox;
 use super::network::ThreadOutput;
 use super::rounds::RoundQueue;
-use super::yielding::{start_slice, yield_if_due};
 use crate::body_pool::allocate_body;
 
 pub(super) enum HomeInput {
@@ -27,23 +25,14 @@ pub(super) struct HomeThread {
     pub clock_origin: Instant,
 }
 
-/// The writer calls it for each sector of a batch.
-fn copy_body(data: &[u8]) -> Body {
-    yield_if_due();
-    allocate_body(data)
-}
-
 impl HomeThread {
     pub fn run(mut self) {
-        self.group.arrays.iter_mut().for_each(|array| array.set_body_allocator(copy_body));
+        self.group.arrays.iter_mut().for_each(|array| array.set_body_allocator(allocate_body));
         let (mut inputs, mut reports, mut rounds) = (Vec::new(), Reports::default(), RoundQueue::default());
         loop {
             self.inputs.receive_messages(usize::MAX, &mut inputs);
             let now = self.clock_origin.elapsed();
-            start_slice();
-            while self.group.receive_message(now) {
-                yield_if_due();
-            }
+            self.group.receive_messages(now);
             self.group.finish_receive(now, &mut reports);
             self.send_reports(&mut reports);
             let mut round_trip =

@@ -28,7 +28,6 @@ mod senders;
 mod start;
 #[cfg(test)]
 mod tests;
-mod yielding;
 
 use std::fmt;
 use std::sync::atomic::Ordering::SeqCst;
