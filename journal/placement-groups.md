@@ -142,3 +142,15 @@ Volumes in other containers count by their locks in `/proc/locks`, against the m
 Divide the memory with `memory_mib` in these cases, and between containers under one cgroup limit.
 A member is charged its table, its counters and its spares. If the volume does not fit and `--spare-limit` is absent, `create` halves the limit until it does, down to 1/32 of an array's sectors, and says so.
 A standby gives way to a member or another standby in a generation of its own. A slot that has occupied it meanwhile keeps its room and memory, so `move` may stop; run it again.
+
+## The p99 during a rebalance
+
+The suspicion [above](#rebalance) was right. With a release build, 16 daemons, 64,000 sectors and 1,000 updates/s on 12 CPUs, three cache members moved. The daemons' control threads used over 2 cores meanwhile, mostly to serialize and hash JSON, and all 16 at once.
+The signer's threads then took 10 to 25 ms for 0.1 ms of CPU time.
+
+| the daemons and the command | p99 of each second of the rebalance, ms | slowest call, ms | duration, s |
+|---|---|---|---|
+| share the 12 CPUs | 13 to 27; 4 to 27 | 37; 30 | 2.5; 2.3 |
+| have 2 of them | 0.8 to 1.4; 1.0 to 3.1 | 5; 11 | 4.8; 4.4 |
+
+The other seconds had about 1 ms. So the handovers cost little, and the miss comes from 16 daemons on the signer's CPUs. Nothing was changed. These runs precede the control plane's [cheaper requests](control-plane-scale.md), and moved no home.

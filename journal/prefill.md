@@ -59,3 +59,16 @@ No call failed, and every sector was verified at the end. Filling first is not b
 
 64 homes of 21 MB per member, all 845 enclaves, in one run of an earlier commit: filling first took 30.6 s and 17.1 GB, and a slot was down for 1.1 ms, at most 9.2 ms.
 Update p99 was 7.3 ms, 9.0 ms in the worst second, and 3.6 ms before. Stopping first took 50 s, which outlasted the load, so it has no other figure.
+
+## The fixed delays of a handover
+
+Upgrading 3 homes and 70,000 sectors took 4.4 s, against 3.0 s in release 0.3.0. A host has one spare address, so its 26 enclaves swap in turn, where 0.3.0 swapped all arrays in each of 13 rounds.
+By the host's log, a cache member of 5 MB took 74 ms from its first record to its vote in slot 0, and about 6 ms more for each later slot.
+
+| delay | change |
+|---|---|
+| The budget asked a new successor every 25 ms, and needs two answers before it grants ranges | That interval applies only to a joiner that waits for other arrays |
+| The incumbent probes twice, before and after the promise, and waited 3 ms per slot each time | A handover has no stagger, because no other voter has its reason |
+
+With both, and with the command's shorter poll, `scripts/benchmark-commands 3 70000 upgrade` took 2.55, 2.65 and 2.65 s on an idle VM with 32 Zen 3 vCPUs. The three were not timed separately.
+Before them, 3 million sectors in 64 homes took 41 s. In 30 s of 20,000 updates/s that covered the first 28 s, no call failed, the p99 was 4.2 ms, and the slowest call took 13 ms. That is one run.

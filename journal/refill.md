@@ -244,3 +244,49 @@ Not built:
 | A message for a range without items | The items and headers are a tenth of the bytes, and release 0.3.0 needs the present form anyway |
 | Partial sums along a chain of sources | The same bytes for one joiner and three times as many for three, and nobody could verify the checksum |
 | Decrypting into the buffer that the message keeps | It saves one wipe of cached memory, about 3%, unless the buffer is left uninitialized |
+
+## The trade-off at the CPU limit
+
+**Both targets are still missed, and no setting reaches them.** Idle VMs with 32 Zen 3 vCPUs, 3 million sectors, and so 1.3 GB per enclave. One run per value. Rates are per joiner, from the kill to the last vote.
+
+| | 1 killed, GB/s | 3 killed, GB/s |
+|---|---|---|
+| One member per enclave: idle | 0.63, 0.68, 0.63 | 0.47, 0.47 |
+| at 20,000 updates/s | 0.53 | 0.40 |
+| idle, with 192 and 96 open ranges | 0.67 | 0.51 |
+| 64 members on 2 lanes: idle | 0.51 | 0.43 |
+| idle, 96 ranges in 8 arrays | 0.59 | 0.51 |
+| idle, 4 lanes, 192 ranges of 256 sectors in 16 arrays | 0.66 | 0.44 |
+
+| 3 of 13 killed under load, 64 members | full redundancy, s | p99, ms | slowest call, ms |
+|---|---|---|---|
+| **24 ranges** | 3.70, 3.78, 3.60 | 6.0, 6.5, 5.4 | 13, 28, 13 |
+| ranges of 256 sectors, the same bytes | 4.59, 3.88 | 6.8, 5.4 | 23, 14 |
+| twice the bytes | 3.52, 3.35 | 7.7, 7.5 | 32, 20 |
+| four times the bytes, in 8 arrays | 2.95 | 7.8 | 25 |
+
+A larger budget buys at most 0.8 s with the tail, so it stays. Even idle and with four times the budget, the refill takes 2.6 s.
+
+On 12 CPUs, with 24 homes and three joiners, a sector costs the survivors 12.7 to 13.6 us, and the joiners together 3.3 to 3.4. So 2 s need 24 cores beside the load, and 2 GB/s over 50.
+
+| share of the lanes' samples, with ranges of 256 | % |
+|---|--:|
+| Kernel. Over half of it is `sendto`; copies and zeroed pages are about a quarter | 42 |
+| Copies and wipes | 15 |
+| Tags and the sessions' cipher | 14 |
+| The member | 12 |
+| The code and the checksum | 5 |
+| Transport, lane, allocator and the rest | 12 |
+
+| throwaway change | survivors, us per sector | kept |
+|---|---|---|
+| none | 13.6, 12.7 | |
+| No wipe of the stack, to see its cost | 13.0, 12.9 | no |
+| Decode steps of 128 sectors, and a timer budget of 200 us | 12.3, 13.0 | no |
+| Ranges of 256 sectors | 11.3, 10.9 | no: the table above shows no gain in time, and release 0.3.0 numbers the ranges otherwise |
+| Ranges of 512, with twice the budget | 11.5, 11.2 | no |
+
+Page faults and their TLB flushes were about a fifth of a joiner's samples. A store reads a cell's counter and header before it writes them, so each of their pages faulted twice. The threads that back the table now back those too.
+That was not timed by itself, and the rate of one large array did not change.
+
+The remaining levers are one copy and one wipe less per shard (at most 7%), a stream per range set instead of a request per range (the 14% of the longer ranges), and several threads in one member. Together they do not halve the cost. Only more CPUs do, which separate machines have.

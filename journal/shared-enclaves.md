@@ -146,3 +146,18 @@ The scrub and the timers did not show in the profile.
 **Not built: acknowledging before the committed entries are applied.** Applying is about a tenth of a wakeup, 5 us, and deferring it needs a timer pass that costs nearly as much. The cells and labels of all entries are prefetched together instead.
 
 `perf record -p` charges its own timer to `finish_task_switch` at each switch. That is probably most of the 20% that [the earlier profile](shared-sessions.md#measurements) gave to it: a profile of all CPUs has about 1%.
+
+## The cache members on few CPUs
+
+A wakeup's profile is flat: 42% kernel, and no function of the enclave above 3%. Without the wipe of the stack it took 50 to 58 us instead of 57 to 61. Confined to 4 CPUs, which then rarely idle, it took 44 to 45 us, but the members woke more often.
+
+An idle VM with 32 Zen 3 vCPUs, the loaded volume, 20,000 updates/s for 4 s, and `taskset` on the 13 cache members, which do not poll:
+
+| CPUs | all enclaves' cores | p50, us | p99, us | peak, thousands/s |
+|--:|---|---|---|---|
+| **32** | 3.65, 3.68, 3.69, 3.81 | 531 to 583 | 1,152 to 1,292 | 232, 215 |
+| 3 | 2.91, 2.96 | 566, 539 | 1,819, 1,664 | |
+| 2 | 2.28, 2.32, 2.34, 2.34 | 555 to 653 | 1,693 to 1,886 | 165, 158 |
+
+A member that waits for a CPU takes several entries per wakeup. That nearly meets the target of 2 cores, for half as much p99 again and a quarter of the peak, so **the default stays, and the target is missed**.
+The cost is the number of wakeups, which the signer sets: fewer rounds, or entries that reach three members late, are the remaining levers. The first also trades the p99.
