@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 
 const RATE: f64 = 20_000.0;
 const FILL_TASK_COUNT: u64 = 8192;
+const HOT_BLOCK_LENGTH: u64 = 100;
 /// The latency that a failed update counts as.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -66,15 +67,25 @@ async fn update_sector(volume: &Volume, sector: u64, acknowledged_count: &Atomic
     }
 }
 
-/// Poisson arrivals, 90% of them on 1% of the sectors. Latency runs from each scheduled start.
+/// 90% of the selections hit `bench`'s hot set: one pseudo-random sector of each block.
+fn select_sector(capacity: u64) -> u64 {
+    if !rand::random_bool(0.9) {
+        return rand::random_range(0..capacity);
+    }
+    let block = rand::random_range(0..capacity.div_ceil(HOT_BLOCK_LENGTH));
+    let first_sector = block * HOT_BLOCK_LENGTH;
+    let hash = block.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    first_sector + hash % HOT_BLOCK_LENGTH.min(capacity - first_sector)
+}
+
+/// Poisson arrivals. Latency runs from each scheduled start.
 fn measure_updates(runtime: &Runtime, volume: Volume, duration: Duration) -> serde_json::Value {
     let capacity = volume.capacity();
     let counts: Arc<[AtomicU32]> = (0..capacity).map(|_| AtomicU32::new(0)).collect();
     let (sender, receiver) = mpsc::channel();
     let (start, mut offset) = (Instant::now(), Duration::ZERO);
     while offset < duration {
-        let range_end = if rand::random_bool(0.9) { capacity.div_ceil(100) } else { capacity };
-        let sector = rand::random_range(0..range_end);
+        let sector = select_sector(capacity);
         let (volume, counts, sender) = (volume.clone(), Arc::clone(&counts), sender.clone());
         std::thread::sleep(offset.saturating_sub(start.elapsed()));
         runtime.spawn(async move {
