@@ -12,9 +12,9 @@ pub(super) const UNBATCHED_OPERATIONS: usize = 256;
 const MAX_BATCH_SECTORS: usize = 128;
 /// A batch that does not fill waits this long for each sector of its size.
 const DELAY_PER_SECTOR: Duration = Duration::from_micros(250);
-/// Batches leave together, at an interval of this for each open operation, so that homes share packets. It is about an
-/// eighth of the time for which those operations queue at the peak rate.
-const INTERVAL_PER_OPERATION: Duration = Duration::from_nanos(500);
+/// Under a backlog, batches leave together, at an interval of 1 / this of the calls' queue delay, so that the homes share
+/// packets and wakeups.
+const INTERVAL_DIVISOR: u32 = 3;
 const MAX_INTERVAL: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
@@ -62,12 +62,12 @@ impl HomeBatches {
         &mut self,
         now: Timestamp,
         backlog: Backlog,
+        queue_delay: Duration,
         mut send: impl FnMut(usize, ArrayCommand),
     ) -> Timestamp {
-        let excess_count = backlog.operation_count.saturating_sub(UNBATCHED_OPERATIONS);
-        let send_time =
-            self.last_send_time + (INTERVAL_PER_OPERATION * excess_count as u32).min(MAX_INTERVAL);
-        if now < send_time && !self.pending_homes.is_empty() {
+        let send_time = self.last_send_time + (queue_delay / INTERVAL_DIVISOR).min(MAX_INTERVAL);
+        if backlog.operation_count > UNBATCHED_OPERATIONS && now < send_time && !self.pending_homes.is_empty()
+        {
             return send_time;
         }
         let full_count = (backlog.home_count.saturating_sub(UNBATCHED_OPERATIONS) / self.batches.len())
@@ -105,7 +105,9 @@ mod tests {
     }
 
     fn take_homes(batches: &mut HomeBatches, now: Timestamp, open_count: usize) -> (Timestamp, Vec<usize>) {
-        take_backlog_homes(batches, now, Backlog { operation_count: open_count, home_count: open_count })
+        let (mut homes, backlog) =
+            (Vec::new(), Backlog { operation_count: open_count, home_count: open_count });
+        (batches.take_commands(now, backlog, Duration::ZERO, |home, _| homes.push(home)), homes)
     }
 
     fn take_backlog_homes(
@@ -114,13 +116,13 @@ mod tests {
         backlog: Backlog,
     ) -> (Timestamp, Vec<usize>) {
         let mut homes = Vec::new();
-        (batches.take_commands(now, backlog, |home, _| homes.push(home)), homes)
+        (batches.take_commands(now, backlog, Duration::from_millis(3), |home, _| homes.push(home)), homes)
     }
 
     #[test]
     fn behind_a_backlog_of_the_cache_array_the_homes_get_their_commands_together() {
         let mut batches = create_batches(&[0]);
-        let backlog = Backlog { operation_count: UNBATCHED_OPERATIONS + 2_000, home_count: 2 };
+        let backlog = Backlog { operation_count: UNBATCHED_OPERATIONS + 1, home_count: 2 };
         assert_eq!(take_backlog_homes(&mut batches, NOW, backlog), (Timestamp::MAX, vec![0]));
         let deadline = NOW + Duration::from_millis(1);
         for home in [1, 0] {

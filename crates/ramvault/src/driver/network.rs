@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use ramvault_protocol::volume::Backlog;
@@ -160,8 +160,8 @@ impl Arrays for Network {
         }
     }
 
-    fn send(&mut self, now: Timestamp, backlog: Backlog, reports: &mut Reports) {
-        self.batch_deadline = self.batches.take_commands(now, backlog, |array, command| {
+    fn send(&mut self, now: Timestamp, backlog: Backlog, queue_delay: Duration, reports: &mut Reports) {
+        self.batch_deadline = self.batches.take_commands(now, backlog, queue_delay, |array, command| {
             self.homes[self.thread_indexes[array]].queued_commands.push((array, command));
         });
         // The homes go first, because an operation that waits for a read still has its commit ahead.

@@ -36,7 +36,7 @@ pub(super) trait Arrays {
     fn wait_for_input(&mut self, deadline: Timestamp);
     fn receive(&mut self, now: Timestamp, reports: &mut Reports);
     fn queue_command(&mut self, now: Timestamp, array: usize, command: ArrayCommand);
-    fn send(&mut self, now: Timestamp, backlog: Backlog, reports: &mut Reports);
+    fn send(&mut self, now: Timestamp, backlog: Backlog, queue_delay: Duration, reports: &mut Reports);
     /// Returns `delivery` if no other thread can run it. Otherwise a later report counts it as finished.
     fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery>;
     /// Disconnects, and waits for the threads.
@@ -153,7 +153,8 @@ impl Owner {
                 ];
                 deadline = deadlines.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
             }
-            arrays.send(now, self.volume.get_backlog(), &mut reports);
+            let queue_delay = self.driver.delay_estimate.load().queue_delay;
+            arrays.send(now, self.volume.get_backlog(), queue_delay, &mut reports);
             let can_sleep = now >= polling_deadline && reports.is_empty() && mailbox.prepare_sleep();
             if is_idle && !can_sleep {
                 mailbox::yield_cpu();

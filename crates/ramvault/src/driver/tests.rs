@@ -118,7 +118,7 @@ impl Arrays for ModelArrays {
         assert!(self.commands.send(Some((array, command))).is_ok());
     }
 
-    fn send(&mut self, _: Timestamp, _: Backlog, _: &mut Reports) {}
+    fn send(&mut self, _: Timestamp, _: Backlog, _: Duration, _: &mut Reports) {}
 
     fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery> {
         Some(delivery)
@@ -390,7 +390,7 @@ impl Arrays for IterationCounter<'_> {
         self.events.push((array, event));
     }
 
-    fn send(&mut self, _: Timestamp, _: Backlog, _: &mut Reports) {}
+    fn send(&mut self, _: Timestamp, _: Backlog, _: Duration, _: &mut Reports) {}
 
     fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery> {
         Some(delivery)
