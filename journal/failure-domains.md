@@ -62,7 +62,7 @@ I first concluded that no code could close that, because a retired host that rea
 |---|---|
 | Commands keep a retired host's capacity reserved until the arrays list the ids | No. It misses the hosts that 0.3.0 retired, and five domains could not heal a dead machine |
 | The leases of 0.3.0, unchanged | Not enough. A host granted those of its own slots without asking anyone ([the case](bugs/retired-host-renewed-its-own-lease.md) that was open in 0.3.0) |
-| **A lease for every enclave that the voters cannot check**, granted only while a majority of the layout's acceptors have accepted nothing later | Chosen. The replacement of a member that the host saw exit needs no confirmation, because the slot stays in its domain |
+| **A lease for every enclave that the voters cannot check**, granted only while a majority of the layout's acceptors have accepted nothing later [that changes the host's slots](bugs/interrupted-command-blocked-join-leases.md) | Chosen. It first skipped the confirmation for the replacement of a member that the host saw exit, which [was wrong](bugs/partitioned-host-renewed-a-lease-on-an-old-record.md) |
 | **A voter ignores an enclave without a domain whose release its own host's layout no longer names** | Chosen too. It tells a retired host of 0.3.0 from a rollback, which changes the layout first |
 
 "Cannot check" means that the enclave would change its slot's domain, and the record lacks that of any other slot. I first exempted format 6, and 6 of 6,000 seeds showed a record of that format without the domain of a member that had been silent. Another showed a majority seal that listed a candidate without a lease, so in that state it lists only ready ones.
@@ -80,7 +80,7 @@ An enclave of 0.3.0 needs a lease from its start only if it is assigned as a sta
 With fewer old voters, one of them can still propose it, and the first table applies. If the layout names the host's release, its enclave is that of any host whose daemon is not upgraded yet, which must be able to join.
 The row ends for a host when its daemon is upgraded, and for a deployment with its last old voter, in the documented order.
 
-**Cost.** Only while an array has no ids: a rebooted host's slots stay down until daemons with most slots answer, and a join waits for the next check, every 250 ms, and one round trip. A slot without a lease counts as down after 3 s, so a standby starts.
+**Cost.** Only while an array has no ids: a rebooted host's slots, and that of a crashed enclave of 0.3.0, stay down until daemons with most slots answer, and a join waits for the next check, every 250 ms, and one round trip. A slot without a lease counts as down after 3 s, so a standby starts.
 As in 0.3.0, a lease lasts 8 s. To outrun it, the retirement and a move into the freed capacity must both finish within 8 s of that host's last confirmation.
 
 ## The identity of a machine

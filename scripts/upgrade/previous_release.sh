@@ -208,6 +208,65 @@ check_retired_host_beside_old_enclaves() {
   erase_volume "$new" --force
 }
 
+# h1 is paused instead of dead, so it sees its members exit. Their replacements at first have only the initial record,
+# which lists those members.
+check_retired_host_that_saw_its_members_exit() {
+  local name own_pids replacement_pid other_pids slot log_path=h1/hosts/h1/host.log
+  start_hosts "$old"
+  wait_until "$old" create --arrays 1 --sectors 64 --standbys 0 --enclave initial-enclave
+  upgrade_hosts "$new"
+  slot=$(jq '.arrays[0].members | map(.host) | index("h1")' h1/hosts/h1/state.json)
+  mapfile -t own_pids < <(query_status '.arrays[].members[] | select(.host == "h1").pid')
+  kill -STOP "${host_pids[h1]}"
+  kill -KILL "${own_pids[@]}"
+  "$new" move --from h1 --dead --timeout-seconds "$TIMEOUT_SECONDS"
+
+  replacement_pid=$(query_status ".arrays[0].members[$slot].pid")
+  mapfile -t other_pids < <(query_status ".arrays[].members[].pid | select(. != $replacement_pid)")
+  for name in "${host_names[@]:1}"; do
+    kill "${host_pids[$name]}"
+    wait "${host_pids[$name]}" || true
+  done
+  kill -KILL "$replacement_pid"
+  kill -STOP "${other_pids[@]}"
+  : >"$log_path"
+  kill -CONT "${host_pids[h1]}"
+  wait_until grep --quiet assigned "$log_path"
+  # Several lease checks.
+  sleep 2
+  kill -CONT "${other_pids[@]}"
+  # Longer than a lease.
+  sleep 12
+  if grep --quiet role=Voter "$log_path"; then fail_check "the retired host h1 has a voter"; fi
+  for name in "${host_names[@]:1}"; do
+    start_host "$new" "$name"
+  done
+  wait_until "$new" status
+  erase_volume "$new" --force
+}
+
+# The votes are those that a command leaves if it is killed between its `Accept` and its publication.
+check_healing_after_interrupted_command() {
+  local name
+  start_hosts "$old"
+  wait_until "$old" create --arrays 1 --sectors 64 --grace-seconds 1 --enclave initial-enclave
+  for name in "${host_names[@]}"; do
+    kill "${host_pids[$name]}"
+    wait "${host_pids[$name]}" || true
+    jq '{round: 1, proposer_id: 1} as $ballot | {format_version, base_generation: .generation, is_recovering: false,
+      promised: $ballot, accepted: {ballot: $ballot, layout: (.generation += 1)}}' \
+      "$name/hosts/$name/state.json" >"$name/hosts/$name/votes.json"
+    start_host "$new" "$name"
+  done
+  wait_until "$new" status
+  kill_host h1
+  wait_until "$new" status
+  jq --exit-status '.accepted != null' h2/hosts/h2/votes.json >/dev/null || fail_check "h2 has no accepted proposal"
+  start_host "$new" h1
+  wait_until "$new" status
+  erase_volume "$new" --force
+}
+
 # The arrays still admit the old release, as the rollback shows.
 check_retired_old_host_beside_new_enclaves() {
   retire_first_host

@@ -81,7 +81,7 @@ impl Acceptor {
     }
 
     /// False unless this acceptor is certain to have had no part in deciding a layout after `generation`.
-    pub fn has_accepted_nothing_after(&self, generation: u64) -> bool {
+    fn has_accepted_nothing_after(&self, generation: u64) -> bool {
         !self.is_recovering && self.base_generation + u64::from(self.accepted.is_some()) <= generation
     }
 
@@ -145,6 +145,32 @@ pub(crate) fn is_majority<'a>(base: &Layout, host_names: impl Iterator<Item = &'
     let members = &base.get_first_array().1.members;
     let count_votes = |name| members.iter().filter(|member| member.host == name).count();
     2 * host_names.map(count_votes).sum::<usize>() > members.len()
+}
+
+/// Returns true only if no generation after `base` that changes the slots or standbys of `host_name` had been decided
+/// before the first of `answers`.
+///
+/// An interrupted command leaves its proposal accepted until the next command. Such an acceptor counts if the proposal
+/// keeps that placement, and a majority of the proposal's own acceptors has no layout after `base`.
+pub(crate) fn is_placement_current(base: &Layout, host_name: &str, answers: &[(String, Acceptor)]) -> bool {
+    let current_answers = answers
+        .iter()
+        .filter(|(_, acceptor)| !acceptor.is_recovering && acceptor.base_generation <= base.generation);
+    let list_placement = |layout: &Layout| {
+        let standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == host_name);
+        let standbys = Vec::from_iter(standbys.map(|(array, standby)| (array, standby.clone())));
+        (layout.get_host_slots(host_name), standbys)
+    };
+    let keeps_placement = |proposal: &Layout| {
+        proposal.validate().is_ok()
+            && list_placement(proposal) == list_placement(base)
+            && is_majority(proposal, current_answers.clone().map(|(name, _)| name.as_str()))
+    };
+    let confirmations = current_answers.clone().filter(|(_, acceptor)| {
+        acceptor.has_accepted_nothing_after(base.generation)
+            || acceptor.get_accepted_layout().is_some_and(keeps_placement)
+    });
+    is_majority(base, confirmations.map(|(name, _)| name.as_str()))
 }
 
 #[derive(Debug)]

@@ -6,6 +6,7 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use super::*;
+use crate::StandbyLayout;
 use crate::files::load_json;
 
 const HOST_COUNT: usize = 5;
@@ -150,4 +151,42 @@ fn only_an_acceptor_without_a_later_vote_confirms_a_generation() {
         .cast_vote(Phase::Accept(Proposal { ballot: Ballot::default(), layout: Arc::new(create_base()) }));
     assert_eq!(check_generations(&acceptor), [false, false, true]);
     assert_eq!(check_generations(&Acceptor::new_recovering()), [false; 3]);
+}
+
+/// Returns the answers of the first `host_count` hosts, which have all accepted `proposal` after `base`.
+fn create_answers(base: &Layout, proposal: &Layout, host_count: usize) -> Vec<(String, Acceptor)> {
+    let mut acceptor = Acceptor { base_generation: base.generation, ..Acceptor::default() };
+    let layout = Arc::new(Layout { generation: base.generation + 1, ..proposal.clone() });
+    acceptor.cast_vote(Phase::Accept(Proposal { ballot: Ballot::default(), layout }));
+    Vec::from_iter((0..host_count).map(|index| (index.to_string(), acceptor.clone())))
+}
+
+#[test]
+fn an_accepted_proposal_confirms_only_the_hosts_whose_placement_it_keeps() {
+    let (base, mut proposal) = (create_base(), create_base());
+    proposal.arrays[0].members[4].host = "3".to_owned();
+    let mut answers = create_answers(&base, &proposal, 3);
+    assert_eq!(["0", "4"].map(|host| is_placement_current(&base, host, &answers)), [true, false]);
+    assert!(!is_placement_current(&base, "0", &answers[..2]), "6 of 13 votes confirmed a placement");
+    answers[2].1.base_generation += 1;
+    assert!(!is_placement_current(&base, "0", &answers), "an acceptor with a later layout confirmed it");
+}
+
+#[test]
+fn an_accepted_proposal_that_drops_a_standby_does_not_confirm_its_host() {
+    let (mut base, proposal) = (create_base(), create_base());
+    let address = "127.0.0.1:1".parse().unwrap();
+    base.arrays[0].standbys.push(StandbyLayout { host: "4".to_owned(), address, is_domain_local: false });
+    let answers = create_answers(&base, &proposal, 3);
+    assert_eq!(["0", "4"].map(|host| is_placement_current(&base, host, &answers)), [true, false]);
+}
+
+#[test]
+fn an_accepted_proposal_confirms_nothing_without_a_majority_of_its_own_acceptors() {
+    let (base, mut proposal) = (create_base(), create_base());
+    // The hosts "0" to "2" keep 6 votes, so the others may have decided a further generation.
+    let members = proposal.arrays[0].members.iter_mut();
+    members.filter(|member| member.host == "2").for_each(|member| member.host = "5".to_owned());
+    assert!(!is_placement_current(&base, "0", &create_answers(&base, &proposal, 3)));
+    assert!(is_placement_current(&base, "0", &create_answers(&base, &proposal, 4)));
 }

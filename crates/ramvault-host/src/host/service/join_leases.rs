@@ -1,4 +1,4 @@
-//! Lets this host's members join an array that cannot check their failure domain, while its layout is the newest.
+//! Lets this host's members join an array that cannot check their failure domain, while no later layout changes its slots.
 //!
 //! That is the case only during an upgrade from release 0.3.0 (`journal/failure-domains.md`).
 
@@ -10,7 +10,7 @@ use ramvault_control::{SlotActivity, Stage};
 
 use super::Service;
 use super::synchronization::PEER_TIMEOUT;
-use crate::agreement::{Acceptor, is_acceptor, is_majority};
+use crate::agreement::{Acceptor, is_acceptor, is_placement_current};
 use crate::control::{Request, query_hosts};
 use crate::{Layout, SlotId};
 
@@ -46,31 +46,28 @@ impl RefusedLeases {
 }
 
 impl Service {
+    /// The replacement of a member that this host saw exit is no exception: its record may be outdated, and its lease
+    /// would also cover the member of a later record.
     pub fn renew_join_leases(&self) {
         // Read first, so that each lease starts before the check that permits it.
         let mut requests = self.supervisor.list_lease_requests();
-        requests
-            .extract_if(.., |request| request.is_local_replacement)
-            .for_each(|request| request.grant_lease());
         if let Some(layout) = self.get_layout().filter(|_| !requests.is_empty()) {
             let own_slots = self.list_own_slots(&layout);
             requests.retain(|request| own_slots.contains(&request.id));
-            if self.is_layout_newest(&layout) {
+            if self.confirm_own_placement(&layout) {
                 requests.drain(..).for_each(|request| request.grant_lease());
             }
         }
         self.refused_leases.set_slots(requests.iter().map(|request| request.id));
     }
 
-    /// A majority of the acceptors intersects each one that has decided a later generation.
-    fn is_layout_newest(&self, layout: &Layout) -> bool {
+    fn confirm_own_placement(&self, layout: &Layout) -> bool {
         let clients = self.create_peer_clients(|name| is_acceptor(layout, name));
         let results = query_hosts(clients, PEER_TIMEOUT, |client| {
             Ok((client.host.name.clone(), client.send_request::<Acceptor>(Request::GetVotes)?))
         });
         let own_votes = (self.config.name.clone(), self.acceptor.lock().clone());
-        let mut answers = Vec::from_iter(results.into_iter().flatten().chain([own_votes]));
-        answers.retain(|(_, acceptor)| acceptor.has_accepted_nothing_after(layout.generation));
-        is_majority(layout, answers.iter().map(|(name, _)| name.as_str()))
+        let answers = Vec::from_iter(results.into_iter().flatten().chain([own_votes]));
+        is_placement_current(layout, &self.config.name, &answers)
     }
 }

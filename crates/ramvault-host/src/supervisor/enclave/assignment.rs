@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ramvault_enclave::control::{Assignment, MemberRequest};
-use ramvault_protocol::{NodeKey, PrefillKind, Release, Role, Slot};
+use ramvault_protocol::{PrefillKind, Release, Role, Slot};
 
 use super::connection::RequestKind;
 use super::join_lease::require_lease_from_start;
@@ -30,10 +30,6 @@ pub(super) struct AssignmentPlan {
 impl AssignmentPlan {
     pub fn has_array(&self) -> bool {
         self.array.is_some()
-    }
-
-    pub fn has_seen_exit(&self, key: NodeKey) -> bool {
-        self.dead_members.as_ref().is_some_and(|members| members.exited_keys.contains(&key))
     }
 }
 

@@ -13,8 +13,6 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct LeaseRequest {
     pub id: SlotId,
-    /// This host saw the listed member exit, so the slot stays in its failure domain.
-    pub is_local_replacement: bool,
     challenge: Timestamp,
     member: HostedMember,
 }
@@ -45,11 +43,9 @@ impl HostedMember {
         let is_ready =
             incumbent.and(status.member.prefill).is_none_or(|prefill| prefill.stage >= PrefillStage::Ready);
         let is_due = is_ready && challenge >= member.lease_renewal_time;
-        let is_local_replacement =
-            incumbent.is_some_and(|incumbent| member.plan.has_seen_exit(incumbent.key));
         self.enclave.send_status_request(&mut state, self.index);
         drop(state);
-        is_due.then_some(LeaseRequest { id, is_local_replacement, challenge, member: self })
+        is_due.then_some(LeaseRequest { id, challenge, member: self })
     }
 }
 
