@@ -285,11 +285,14 @@ impl Member {
             || task.attempt_count >= FINAL_ATTEMPT
     }
 
-    /// Keeps `task`, and starts its decode if its answers may suffice or no more are expected.
+    /// Keeps `task`, which has a decode only while its answers may suffice or no more are expected.
     fn advance_gather(&mut self, mut task: GatherTask) {
         let is_ready =
             task.gather.has_quorum() && (task.purpose != Purpose::Scrub || self.expects_no_answer(&task));
-        if is_ready && task.decode.is_none() {
+        if !is_ready {
+            // A slot that is asked again no longer counts as responding. Without a quorum every sector is `Unknown`.
+            task.decode = None;
+        } else if task.decode.is_none() {
             let refill_replies = self.create_refill_replies(&task);
             task.decode = Some(Decode { refill_replies, ..Decode::default() });
         }

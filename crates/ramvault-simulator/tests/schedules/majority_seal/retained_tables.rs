@@ -161,6 +161,50 @@ fn a_gather_buffers_no_retained_shard_beside_only_damaged_cells() {
     assert!(!buffered.is_empty() && buffered.iter().all(|held| held.sector.0 != SECTOR), "{buffered:?}");
 }
 
+/// The decoder's quorum is 8 answers and 5 declines. One of the joiners then votes and answers too, so the decoder asks
+/// the successors again, because no answer has a version of `SECTOR`. The other sectors need both retained tables.
+#[test]
+fn a_decoder_that_asks_for_retained_shards_again_waits_for_them() {
+    let mut script = Script::start_with(|config| config.member.limits.min_range_count = 1);
+    let successors = [0, 1].map(|slot| start_ready_successor(&mut script, slot));
+    let initial_members = script.initial_members.clone();
+    let (dead_members, voters) = initial_members.split_at(5);
+    for (slot, successor) in successors.into_iter().enumerate() {
+        script.kill(dead_members[slot]);
+        script.set_route(0, slot, successor);
+    }
+    let (joiner, decoder, slow_voter) = (restart_members(&mut script, 2..5)[0], voters[1], voters[7]);
+    script.declare_sector_lost(0, SECTOR);
+    voters.iter().for_each(|&voter| script.corrupt(voter, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    let is_range = match_kind(MessageKind::RefillReply);
+    script.drop_messages(move |envelope| {
+        is_range(envelope) && envelope.from != decoder && envelope.to != joiner
+    });
+    let joiner_range = script.hold_messages(move |envelope| is_range(envelope) && envelope.to == joiner);
+    script.hold_messages(move |envelope| {
+        matches!(&envelope.message.body, Body::FetchReply { shards, .. } if shards.len() > 1)
+            && envelope.to == decoder
+            && [joiner, slow_voter].contains(&envelope.from)
+    });
+    script.run_for(SETTLING_TIME);
+    script.order_recovery(0, dead_members);
+    script.wait_until_held("the decoder gathers", |held| (held.from, held.to) == (slow_voter, decoder));
+    script.run_for(Duration::from_millis(5));
+    script.release(joiner_range);
+    script.wait_until_held("the joiner answers as a voter", |held| held.from == joiner);
+    // After this time the decoder waits for no further answer.
+    script.run_for(Duration::from_secs(1));
+
+    let is_decline = match_kind(MessageKind::FetchDeclined);
+    script.hold_messages(move |envelope| is_decline(envelope) && envelope.to == decoder);
+    script.deliver_held(|held| held.from == slow_voter);
+    script.run_for(Duration::from_millis(5));
+    assert!(script.deliver_held(is_decline) >= successors.len());
+    script.deliver_held(|held| held.from == joiner);
+    script.run_for(Duration::from_millis(5));
+    check_recovery(script, Corrupt);
+}
+
 /// The successor ran on another host, so the host of slot 0 can name only the incumbent's exit.
 #[test]
 fn a_dead_successor_does_not_stall_the_cache_array() {
