@@ -281,3 +281,28 @@ One polling sender had a p50 of 927 on 6.0 cores, and senders that sleep had 939
 
 Writing at once to only 10 or 11 members was not built. The senders write without a pause, so an entry would still wait for ten writes, and the members would wake as often.
 Reno instead of BBR saved at most 2 us of a bare write's 15 to 21.
+
+## The peak with a scattered hot set
+
+Single phases of 1.5 or 2 s on 3 million loaded sectors, on two VMs with 32 AMD EPYC vCPUs. The first one's host withheld about one core, and equal settings differed by 20% there.
+
+| change | 200,000/s: p99, ms | peak, thousands/s |
+|---|---|---|
+| **first VM**, each direct write sent at once | 13.6; 8.4 | 193; 173 |
+| the volume thread leaves small sends to the senders for 10 ms instead of 0.1 | 5.7 | 236 |
+| decisions of updates before new calls | 16.5; 8.7 | 220; 231 |
+| huge pages for the heap | overloaded; 7.3 | 191; 206 |
+| 8 open entries; 3 polling senders; 64 inputs per iteration | 8.5; 8.3; 11.4 | 228; 197; 154 |
+| **second VM**, with the longer stall timeout under a backlog, and the homes' commands sent together every 0.5 us per open call | 5.0; 10.1 | 238; 234 |
+| without that interval | 5.7 | 243 |
+| no direct writes | 4.7 | 254 |
+| the volume thread at nice -15 | 6.2 | 250 |
+
+Only the stall timeout was kept as a gain: the volume thread had been encoding and writing small jobs that merely waited behind large ones. The interval does not raise the peak, and saves the homes' threads and enclaves about 0.7 cores.
+It is now [a third of the queue delay](overload.md#what-remains), which was not measured on 32 cores. The earlier code was not run on these VMs, so its 242,000 to 284,000/s, with a contiguous hot set, are no comparison.
+
+**The targets of 330,000/s and of a reliable 5 ms are missed.** The volume thread is 90% busy, at 3.8 us per update, and no function has over 6% of it. Sharding `VolumeState` is still the lever, and moving the cache array's writer to a thread of its own a smaller one.
+
+On the second VM, uniform cold reads reached 480,000/s, at 1.9 us of the same thread each, and 100,000/s had a p99 of 4.2 ms. Bursts to 100,000/s on cold sectors had a p99 of 9.4 ms over the first 10 s, against 29 before: 7 to 13 ms in the three seconds of the load, and 3.3 to 4.9 afterwards.
+
+The steady p99 at 20,000/s is unchanged at 1.2 to 1.4 ms, and so are [its causes](#stages).

@@ -229,3 +229,15 @@ On the large volume, `nbdcopy` reads all 4.3 GB in 2.6 s and writes 1 GiB in 1.0
 
 A 1 MiB request waits for the slowest of all homes, so one connection is the most sensitive to a withheld CPU. After `up --cache-cpus`, the server uses the CPUs that are set aside for the signer.
 The journal has the profiles and the options that were tried.
+
+## Cold writes
+
+The routing hint is `Volume::write_cold`, which the server uses for requests of 512 KiB or more. One idle 32-vCPU AMD EPYC VM, 64 arrays, 1,100,000 sectors, one fio run of 2 s per figure. The earlier figures are from the VM above.
+
+| workload | before | with the hint |
+|---|---|---|
+| 1 MiB, 4 x 8, MB/s | 819, 797 | 1,534, 1,526 |
+| 1 MiB, 1 x 16, MB/s | 671, 598 | 1,189 |
+| 4 KiB, 4 x 256, thousands/s; it gets no hint | 130, 129 | 147 |
+
+At a depth of 1, requests of 1 MiB wrote 200 MB/s, and requests of 448 KiB, which get no hint, 218 MB/s. So the hint gains nothing for a lone request, and may cost a tenth.

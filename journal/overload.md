@@ -109,6 +109,22 @@ The script's setup, with 150,000 `update_many` calls offered per second for 3 s.
 
 So the budget stays a third.
 
+### What remains
+
+On idle CPUs the script's 150,000 calls/s are no longer an overload: three runs sustained 124,000 to 149,000/s. With 400,000/s offered and the script otherwise unchanged, the goodput with deadlines was this share of that without. The script requires 80%, and the target is 90%.
+
+| homes' send interval | the machine's load average | % in each run |
+|---|--:|---|
+| 0.5 us per open operation | about 45 | 94, 88, 77 |
+| **a third of the queue delay** | about 50 | 75, 84, 90, 74 |
+| the same | 140 | 63, 73 |
+| that, and direct writes from 512 open writes while calls queue for over 10 ms | 140 | 66, 64, 63, 58 |
+
+**So the goodput target is still missed, and the script fails in some runs.** None of these had an idle machine. In alternating runs on one volume, the second interval gave 100,000, 102,000 and 114,000/s against 91,000, 95,000 and 99,000 for the first, with under 0.01% `OutcomeUnknown`. The last row was not kept.
+
+The CPUs are now the limit: with deadlines 0.9 of 8 are idle. The script's run without deadlines is on a fresh volume, where 16,384 open calls send every write to its home once, in large batches. It had 116,000 and 126,000/s in two sequences whose later runs without deadlines had 85,000 to 113,000.
+A deadline of 50 ms allows about 2,000 open calls, which go through the cache array in shorter rounds. In one pair of profiles the enclaves then used 1.65 times the CPU time for 70% of the updates. The remaining levers are their cost per wakeup, and the senders' three copies of each shard.
+
 ## An estimate that expired between two batches
 
 The slow link's run failed once in four, with 13 refusals for an estimate of 4.0 s against a real delay of 2.8 s. A trace of the estimate showed two resets in 30 s: one window of fast calls shortened its lifetime to 100 ms, and the next batch came later.

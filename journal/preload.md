@@ -145,3 +145,19 @@ On 12 CPUs of a busy machine, with the hot sectors in lines, the first half seco
 So [the earlier decision](#the-lines) was wrong: the callers load their hot lines in the commits' packets, more cheaply than the load can do it for them. **Beside callers, one batch of lines is now read while no other line is, and the homes follow the lines.**
 
 A scheduler trace showed a second cost. Each chunk of the resident table grew the volume thread's heap, with 1,400 `mprotect` calls per second, and that thread slept 48 ms of each second on the process's `mmap_lock`. The table is now reserved at once. Its effect on the p99 was not measured by itself.
+
+### Result
+
+On another idle VM, with the changes above and the [rounds](cold-reads.md#rounds). Its host withheld under 0.05 cores, against 0.3 to 1.4 in the first table, so compare only within this one. The rows without yielding switch only that rule off.
+
+| hot sectors | the load yields | minute's p99, ms | first second's p99, ms | load, s |
+|---|---|---|---|---|
+| in lines | no | 2.9 | 6.6 | 4.6 |
+| in lines | **yes** | 1.8, 1.9 | 3.0, 3.3 | 6.2, 6.0 |
+| in homes | no | 2.7 | 6.9 | 4.5 |
+| in homes | **yes** | 3.1 | 9.7 | 6.1 |
+
+Yielding helps a successor, which is the usual start. It does not help a hot set in its homes, and may cost it a tenth. The seconds of the load have a p99 of 2.8 to 4.0 ms, and those after it 1.1 to 1.6.
+
+**The targets are missed.** About 30,000 of the minute's calls are first reads of a hot sector, against the 12,000 that a p99 leaves out, and a lone cold read takes 1.0 ms: its home thread wakes 13 enclaves in turn.
+The remaining levers are to let the sender threads share those 13 writes, to decode lines off the volume thread, and a list of the hot sectors that survives their eviction.
