@@ -69,3 +69,8 @@ The cold reads' packets are not paced. Each home thread has its own sessions and
 | bare messages | 8 | | 4.5 | 137 | |
 
 The load now moves 200 to 300 MB/s. This network's own p99 was three times the first one's, so the load's cost cannot be separated from it. The seconds during the second load had 2 to 5 times the p99 of those after it, and those have no cold reads either.
+
+## The questions of a third run
+
+1. Cold reads now share a round per round trip, and the commit path has changed. What is the main job's p99 on 13 machines beside Valkey and the bare messages, and while 3 machines are cut off, upgraded or destroyed? This needs the same 13 machines and a signer.
+2. How close to the network's floor does an enclave of 28 GB refill under load, with two more restarts meanwhile? Thirteen such enclaves need 370 GB, three times one machine's memory. The smallest setup is 13 machines with 32 GiB. Six signers fill a volume each, because one would take half an hour.
