@@ -172,6 +172,20 @@ fn a_copy_of_a_provisional_cell_is_never_valid_in_the_table() {
     script.resume_service(Written(V2));
 }
 
+/// A discard has no header, whose mask would make the copy's tag invalid too.
+#[test]
+fn a_copy_of_a_provisional_cell_without_a_header_is_never_valid_in_the_table() {
+    let mut script = Script::start();
+    let (writer, member) = (script.writer, script.initial_members[0]);
+    script.begin_batch(writer, &[(SECTOR, None)]);
+    script.wait_until("the discard is stored", |cluster| cluster.get_status(member).provisional_count == 1);
+    let provisional_cell = script.copy_log_cells(member, SECTOR).swap_remove(0);
+    script.wait_until_at_rest();
+    script.corrupt(member, SECTOR, Corruption::Replace(provisional_cell));
+    assert!(list_shards(&script, member).iter().any(|held| !held.is_valid), "the copy has a valid tag");
+    script.resume_service(ramvault_simulator::ReadValue::Discarded);
+}
+
 /// No write of the volume's sectors needs to reach a free line, so only a repair ends its damage.
 #[test]
 fn a_free_line_is_repaired_from_its_labels_although_every_cell_is_corrupt() {

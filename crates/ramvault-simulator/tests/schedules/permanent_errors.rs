@@ -167,6 +167,28 @@ fn a_joiner_is_not_lost_while_a_decoder_has_a_session_with_a_dead_member() {
     assert!(!probe_after_three_restarts(&mut script, Some(decoder)));
 }
 
+/// Slot 12 has restarted. Slots 10 and 11 have no sessions either, but no blank enclave asks for them.
+#[test]
+fn a_refill_is_not_blocked_by_members_that_are_only_partitioned() {
+    let mut script = Script::start();
+    let (joiner, replies) = script.pause_refill(0, 0);
+    script.run_for(Duration::from_millis(50));
+    let members = script.get_members(0);
+    script.isolate(&members[10..12]);
+    script.restart_member(0, 12);
+    let close_sessions = |script: &mut Script, first_slot: u8| {
+        for &member in &members[..10] {
+            script.set_disconnected_slots(member, (first_slot..SLOT_COUNT as u8).map(Slot).collect());
+        }
+    };
+    close_sessions(&mut script, 10);
+    let is_blocked = script.run_until(SETTLING_TIME, |cluster| cluster.get_status(joiner).is_refill_blocked);
+    assert!(!is_blocked, "the joiner counts as lost during a partition");
+    close_sessions(&mut script, 12);
+    script.remove_rule(replies);
+    script.resume_service(Written(V1));
+}
+
 /// The ranges that a silent member has decoded can still restore the array, so no check may omit its answer.
 #[test]
 fn an_array_that_the_replies_of_a_silent_decoder_restore_is_not_reported_as_lost() {

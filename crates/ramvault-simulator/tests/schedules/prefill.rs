@@ -196,6 +196,28 @@ fn a_handover_needs_the_margin() {
     script.resume_service(Written(V1));
 }
 
+/// Only a vacancy counts its margin again after the level, so a handover depends on the promises alone.
+#[test]
+fn a_member_that_is_damaged_after_the_probe_adds_no_margin_to_a_handover() {
+    let mut script = Script::start();
+    let (writer, incumbent, damaged) = (script.writer, script.initial_members[0], script.initial_members[3]);
+    let successor = script.add_candidate(0, Successor);
+    script.wait_until_stage(successor, PrefillStage::Ready);
+    let prepares = script.hold_messages(match_kind(MessageKind::Prepare));
+    script.request_handover(incumbent, 2);
+    script.wait_until_held("the probe has found the margin", |held| held.from == incumbent);
+    script.drop_messages(move |envelope| {
+        envelope.to == damaged && envelope.get_kind() == MessageKind::FetchReply
+    });
+    script.corrupt(damaged, SECTOR, Corruption::FlipBit(FIRST_SHARD_BIT));
+    assert_eq!(script.read(writer, SECTOR), Written(V1));
+    assert_eq!(script.get_status(damaged).damaged_count, 1);
+    script.release(prepares);
+    assert!(!script.request_handovers(0, 2), "the incumbent left without the margin");
+    assert_eq!(script.get_record(0).find_slot(successor.get_key()), None);
+    script.resume_service(Written(V1));
+}
+
 #[test]
 fn an_incumbent_stays_if_its_ready_successor_dies_or_is_withdrawn() {
     for is_killed in [true, false] {
