@@ -328,6 +328,17 @@ fn a_retired_daemon_of_the_old_release_adds_no_fourth_voter_beside_an_old_voter(
     assert_refusal(&mut script, node);
 }
 
+/// The commands that retire the host and fill its domain do not wait for its last lease to expire.
+#[test]
+#[should_panic(expected = "domain limit")]
+fn a_host_that_is_retired_during_its_lease_adds_no_fourth_voter_beside_an_old_voter() {
+    let mut script = start_array_with_old_voter();
+    let node = replace_member(&mut script, 3, 0, None);
+    script.enable_join_leases(node);
+    script.renew_join_lease(node, LEASE_DURATION - Duration::from_secs(3));
+    assert_refusal(&mut script, node);
+}
+
 /// Generation 2 moves slot 3 from domain 1 to 4, and slot 6 to domain 1, which is renamed to 9 in that generation.
 #[test]
 fn the_former_name_of_a_domain_takes_no_slot_with_an_outdated_layout() {
