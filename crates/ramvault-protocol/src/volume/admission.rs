@@ -269,7 +269,6 @@ impl<C> VolumeState<C> {
                 return Err(InvalidArgument::DuplicateSector { sector });
             }
         }
-        self.has_accepted_batch |= locations.len() > 1;
         Ok(locations)
     }
 

@@ -48,8 +48,6 @@ pub struct ExportStatus {
     pub phase: ExportPhase,
     /// The sectors with a write that was sent after they were last taken.
     pub pending_count: u64,
-    /// Whether this attachment has accepted a batch of several sectors.
-    pub has_accepted_batch: bool,
     /// The result of `ListSectors` or `TakeSectors`, without duplicates.
     pub sectors: Vec<u64>,
     /// Operations that wait for `FinishErasures`. Their sectors are among `sectors`.
@@ -147,7 +145,6 @@ impl<C> VolumeState<C> {
             }
             _ => {}
         }
-        status.has_accepted_batch = self.has_accepted_batch;
         (status.phase, status.pending_count) = (export.phase, export.pending_sectors.len() as u64);
         self.run_woken_operations();
         Ok(Outcome::Export(status.into()))

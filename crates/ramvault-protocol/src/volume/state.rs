@@ -81,7 +81,6 @@ pub struct VolumeState<C> {
     pub(super) attach: AttachProgress,
     pub(super) lifecycle_change: Option<LifecycleChange<C>>,
     pub(super) export: Option<Box<Export>>,
-    pub(super) has_accepted_batch: bool,
     /// Replaces `config` when a migration activates the volume.
     pub(super) serving_config: Option<VolumeConfig>,
     pub(super) arrays: Vec<ArrayState>,
@@ -141,7 +140,6 @@ impl<C> VolumeState<C> {
             attach: AttachProgress::new(&layout, now.saturating_add(config.attach_timeout)),
             lifecycle_change: None,
             export: None,
-            has_accepted_batch: false,
             serving_config: None,
             arrays: (0..layout.array_count()).map(|_| ArrayState::default()).collect(),
             sectors: SectorTable::new(&layout, &config),
