@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::Path;
 
+use ramvault_host::{Cluster, PortReservation};
+
 use super::voter_locations::{RACKS, SLOW_REFILL_RATE, begin_move, start_with_spare_host};
 use crate::support::deployment::TestHost;
 use crate::support::{TestCluster, assert_refusal, assert_success, wait_until};
@@ -67,6 +69,9 @@ fn rename_first_host(cluster: &TestCluster, host: &mut TestHost) {
 #[test]
 fn a_renamed_host_is_neither_drained_nor_empty() {
     let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f"], SLOW_REFILL_RATE);
+    // The hosts share an IP address, and the renamed daemon no longer keeps this port from h5.
+    let spare_address = Cluster::open(cluster.directory()).unwrap().get_layout().spare_addresses["h0"];
+    let _spare_port = PortReservation::reserve_address(spare_address).unwrap();
     rename_first_host(&cluster, &mut hosts[0]);
     let assert_refusals = |cause| {
         assert_refusal(cluster.run(&["restart-host", "renamed", "--drain", "--margin", "0"]), cause);
@@ -75,7 +80,8 @@ fn a_renamed_host_is_neither_drained_nor_empty() {
     };
     assert_refusals("host h0, which hosts.toml does not list");
     // The layout then no longer names h0.
-    cluster.run(&["move", "--from", "h0", "--to", "h5", "--dead", "--timeout-seconds", "1"]);
+    let output = cluster.run(&["move", "--from", "h0", "--to", "h5", "--dead", "--timeout-seconds", "1"]);
+    assert_refusal(output, "members are voters after 1s");
     assert_refusals("still votes on the host that it was moved from");
 }
 
