@@ -99,7 +99,7 @@ fn down_ends_every_process_and_up_then_creates_a_new_volume() {
     assert_success(cluster.run(&["down"]));
     assert!(!status.iter_members().any(|member| is_running(member.pid.unwrap())));
     wait_until("the host exits", || !is_running(status.hosts[0].pid.unwrap()));
-    assert_refusal(cluster.run(&["status"]), "has no volume");
+    assert_refusal(cluster.run(&["status"]), "has no volume; `ramvault up`");
     assert_success(cluster.run(&["down"]));
 
     assert_success(cluster.run(&["up", "--arrays", "1"]));

@@ -102,7 +102,7 @@ impl HostSet {
 
     /// Returns the hosts' newest layout, so that a volume outlives its operator's directory. It is one with the
     /// volume that the directory names, if it names any.
-    /// It fails if it finds none and a host is silent.
+    /// It fails if it finds none and a host is silent, except in a local cluster, whose host `down` stops.
     pub fn restore_layout(&self) -> Result<Option<Arc<Layout>>> {
         let answers = query_headers(self.create_clients(|_| true), 0, STATUS_TIMEOUT);
         let silent_count = self.deployment.hosts.len() - answers.len();
@@ -119,7 +119,7 @@ impl HostSet {
             None => layouts.select_served_volume().or_else(|| layouts.select_volume(|_| true)),
         };
         ensure!(
-            newest.is_some() || silent_count == 0,
+            newest.is_some() || silent_count == 0 || self.deployment.local,
             "{} has no volume of its own, and {silent_count} of {} hosts do not answer whether they have one",
             self.directory.path().display(),
             self.deployment.hosts.len()

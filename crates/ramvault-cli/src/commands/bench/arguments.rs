@@ -100,7 +100,7 @@ pub struct Arguments {
     #[arg(long, value_enum, default_value = "automatic", help_heading = "Signer")]
     write_routing: Routing,
 
-    /// Use a read cache of this size, or none for 0 [default: keep the whole volume if it fits; 49152 otherwise, and for --op read]
+    /// Use a read cache of this size, or none for 0 [default: the whole volume if it fits, or else 1/64 of it and at least 49152; 49152 for --op read]
     #[arg(long, value_name = "N", help_heading = "Signer")]
     read_cache_sectors: Option<usize>,
 
