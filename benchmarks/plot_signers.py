@@ -50,7 +50,9 @@ def plot_series(
     counts = sorted({rows[0].signer_count for rows in slots})
     medians = [median(get_value(rows) for rows in slots if rows[0].signer_count == count) for count in counts]
     (line,) = axes.plot(counts, medians, label=label)
-    axes.scatter([rows[0].signer_count for rows in slots], list(map(get_value, slots)), 14, line.get_color())
+    axes.scatter(
+        [rows[0].signer_count for rows in slots], list(map(get_value, slots)), s=14, color=line.get_color()
+    )
     axes.set_xticks(counts)
 
 
@@ -69,12 +71,14 @@ def render_plot(slots: list[list[Row]], rate: int, output_path: Path) -> None:
         "bare messages, median signer",
         lambda rows: median(row.floor_p99_us for row in rows) / 1000,
     )
+    rate_axes.set_ylim(bottom=0)
     latency_axes.set_ylabel("p99 latency (ms)")
+    latency_axes.set_yscale("log")
+    latency_axes.yaxis.set_major_formatter("{x:,g}")
     for axes in (rate_axes, latency_axes):
         axes.set_xlabel(f"Signers at {rate:,} updates/s each")
-        axes.set_ylim(bottom=0)
         axes.grid(alpha=0.3)
-        axes.legend(loc="upper left", fontsize="small")
+        axes.legend(fontsize="small")
     with matplotlib.rc_context({"svg.fonttype": "none", "svg.hashsalt": "ramvault"}):
         figure.savefig(output_path, metadata={"Date": None})
 

@@ -74,3 +74,45 @@ The load now moves 200 to 300 MB/s. This network's own p99 was three times the f
 
 1. Cold reads now share a round per round trip, and the commit path has changed. What is the main job's p99 on 13 machines beside Valkey and the bare messages, and while 3 machines are cut off, upgraded or destroyed? This needs the same 13 machines and a signer.
 2. How close to the network's floor does an enclave of 28 GB refill under load, with two more restarts meanwhile? Thirteen such enclaves need 370 GB, three times one machine's memory. The smallest setup is 13 machines with 32 GiB. Six signers fill a volume each, because one would take half an hour.
+
+Both ran at the same time on separate VMs, with `4958b209`. The hypervisor withheld 5 to 6% of the median machine's CPU time, and up to 31%. No call failed, and no answer was wrong.
+
+### The main job
+
+Defaults, 3 million sectors and 20,000 updates/s, on 13 storage VMs with 4 vCPUs and a signer with 8. Each round has the four runs in turn, and a cell has one value per round.
+
+| run | seconds | p50, ms | p99, ms | the median second's p99 in the last half, ms | attach to first commit, ms |
+|---|--:|---|---|---|---|
+| default: the signer loads the volume | 60 | 8.3, 6.4, 5.7 | 72, 26, 27 | 22, 15, 17 | 67, 82, 72 |
+| bare messages | 10 | 18.1, 2.7, 2.3 | 376, 89, 100 | | |
+| `--read-cache-sectors 49152` | 25 | 14.1, 6.0, 8.7 | 126, 115, 98 | 31, 25, 19 | 185, 58, 60 |
+| Valkey | 25 | 15.6, 12.6, 8.8 | 48, 48, 29 | 33, 36, 23 | |
+
+The bare messages' p99 exceeded Valkey's and the default's, so **the p99s rank nothing**, and half of Valkey's is not shown. The default's p50 was 0.51 to 0.65 of Valkey's in every round.
+The first 15 s of most ramvault runs had a stall of about 100 ms every 2 s, and the bare messages' worst seconds were as slow. That is not traced. The signer still sent 22,000 to 28,000 packets/s.
+
+| fault, one run each | the median second's p99 before; during, ms | the worst second's p99 before; during, ms | recovery |
+|---|---|---|---|
+| 3 machines cut off for 19 s | 27; 27 | 50; 61 | healthy at the run's end |
+| `upgrade` replaces 845 members | 61; 24 | 189; 94 | 65 s |
+| 3 machines destroyed | 16; 20 | 173; 193 | full redundancy within 54 s, with the grace period of 30 s |
+
+The bare messages had a p99 of 53 and 78 ms before the first two. The three runs share a history of 8.1 million operations with no violation, and every sector was verified after the last.
+
+### The rebuild of 28 GB
+
+13 storage VMs with 8 vCPUs and 32 GiB hold six volumes of `--arrays 16 --sectors 10000000 --spare-limit 19532 --standbys 0`. Each home enclave has 96 members and 28.4 GB resident.
+One signer runs 20,000 updates/s, and the other five 500 each. The enclaves of three machines are killed at seconds 0, 15 and 30.
+
+| measure | result |
+|---|---|
+| `network-floor download`, one machine from 12 | 496 MB/s |
+| The same on all 13 at once, before and after | 319 to 520 MB/s, median 450; 105 to 496, median 391 |
+| The floor: the last joiner downloads its table from second 30 | 87 s. Each voter sends 1.2 tables, which takes 75 s |
+| **Full redundancy** | **378 s, which is 4.3 times the floor. The target of 1.5 is missed** |
+| Time in which some array could lose no further member | about 320 s |
+| The median and the worst second's p99 | 27 ms before; 40 and 659 ms in the first 170 s; 14 and 94 ms afterwards |
+| Verified from the members | all 60 million sectors |
+
+Only 12 of the 96 homes finished in the first 170 s. A sample near the end of that time had both lanes of each joiner saturated in the kernel, while its table's memory grew. These VMs touched new memory at 375 to 2,332 MB/s.
+The other 84 moved 120 MB/s per joiner, with its lanes under 45% busy. That fits the repair budget: 24 ranges are 1.4 MB, and would then take 12 ms each. Neither cause was profiled, and no larger budget was tried.
