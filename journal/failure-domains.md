@@ -78,11 +78,11 @@ An enclave of 0.3.0 needs a lease from its start only if it is assigned as a sta
 
 **Why the last row stays.** Let that host's daemon and enclave, and 10 voters, run 0.3.0, as at the start of every upgrade. The enclave's `Join` and the whole seal then involve no code of this release, and no control request of 0.3.0 makes a voter refuse a joiner.
 With fewer old voters, one of them can still propose it, and the first table applies. If the layout names the host's release, its enclave is that of any host whose daemon is not upgraded yet, which must be able to join.
-The row ends for a host when its daemon is upgraded, and for a deployment with its last old voter, in the documented order.
+The row ends for a host when its daemon is upgraded and no blank enclave of the old daemon is left, and for a deployment with its last old voter, in the documented order.
 
 **Cost.** Only while an array has no ids: a rebooted host's slots, and that of a crashed enclave of 0.3.0, stay down until daemons with most slots answer, and a join waits for the next check, every 250 ms, and one round trip. A slot without a lease counts as down after 3 s, so a standby starts.
 As in 0.3.0, a lease lasts 8 s. To outrun it, the retirement and a move into the freed capacity must both finish within 8 s of that host's last confirmation. That needs no daemon of 0.3.0: with 64 sectors the two commands took 5 to 6 s, and a script that then killed the replacements got a fourth voter in 1 of 4 runs (`a_host_that_is_retired_during_its_lease_adds_no_fourth_voter_beside_an_old_voter` has the protocol's side).
-A retiring command could wait for the lease to expire, but a killed or concurrent one would skip that wait. It is not built.
+It [stays open](bugs/open-join-lease-findings.md), because no wait alone closes it.
 
 ## The identity of a machine
 

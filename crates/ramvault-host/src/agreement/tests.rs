@@ -190,3 +190,23 @@ fn an_accepted_proposal_confirms_nothing_without_a_majority_of_its_own_acceptors
     assert!(!is_placement_current(&base, "0", &create_answers(&base, &proposal, 3)));
     assert!(is_placement_current(&base, "0", &create_answers(&base, &proposal, 4)));
 }
+
+/// Host "2" has voted on the generation after `proposal`, and then recovers from hosts that missed both
+/// (journal/bugs/open-join-lease-findings.md).
+#[test]
+#[should_panic(expected = "a reinstalled host confirmed")]
+fn a_host_that_recovered_an_outdated_generation_confirms_no_placement() {
+    let (base, mut proposal) = (create_base(), create_base());
+    // In `proposal`, the hosts "2", "4" and "5" have 8 votes, and decide the next generation.
+    let members = proposal.arrays[0].members.iter_mut();
+    members.filter(|member| member.host == "1").for_each(|member| member.host = "5".to_owned());
+    let mut answers = create_answers(&base, &proposal, 4);
+    answers.remove(2);
+    assert!(!is_placement_current(&base, "0", &answers));
+
+    let mut reinstalled = Acceptor::new_recovering();
+    reinstalled.advance_generation(base.generation);
+    reinstalled.recover_votes(&base, "2", &answers);
+    answers.push(("2".to_owned(), reinstalled));
+    assert!(!is_placement_current(&base, "0", &answers), "a reinstalled host confirmed an outdated layout");
+}

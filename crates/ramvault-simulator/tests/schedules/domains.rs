@@ -339,6 +339,26 @@ fn a_host_that_is_retired_during_its_lease_adds_no_fourth_voter_beside_an_old_vo
     assert_refusal(&mut script, node);
 }
 
+/// The retired host's voter outlasts its lease, so it is not enough to delay the leases of the next layout.
+#[test]
+#[should_panic(expected = "domain limit")]
+fn a_retired_host_that_joined_during_its_lease_leaves_no_capacity_for_a_later_move() {
+    let mut script = start_array_with_old_voter();
+    let node = replace_member(&mut script, 0, 4, None);
+    script.wait_until_role(node, Role::Voter);
+    script.run_for(SETTLING_TIME);
+    let retired_node = replace_member(&mut script, 0, 0, None);
+    script.enable_join_leases(retired_node);
+    script.renew_join_lease(retired_node, LEASE_DURATION - Duration::from_secs(3));
+    script.wait_until_role(retired_node, Role::Voter);
+    script.run_for(2 * LEASE_DURATION);
+
+    let node = replace_member(&mut script, 3, 0, None);
+    script.enable_join_leases(node);
+    script.renew_join_lease(node, Duration::ZERO);
+    assert_refusal(&mut script, node);
+}
+
 /// Generation 2 moves slot 3 from domain 1 to 4, and slot 6 to domain 1, which is renamed to 9 in that generation.
 #[test]
 fn the_former_name_of_a_domain_takes_no_slot_with_an_outdated_layout() {
