@@ -517,3 +517,9 @@ fn a_successor_does_not_copy_a_corrupt_header_from_the_log() {
     cluster.request_handover(incumbent, 0);
     cluster.wait_until("the successor votes", |cluster| cluster.get_status(successor).role == Role::Voter);
 }
+
+/// The signer rewrites an undecodable sector that was never written, and a scan then reports it as unwritten.
+#[test]
+fn the_scan_oracle_expects_a_rewritten_unwritten_sector_to_stay_unwritten() {
+    ramvault_simulator::run_seed(4_101_911_014, Default::default());
+}

@@ -94,6 +94,8 @@ impl Backups {
         for plaintext in writes.iter().filter_map(|(_, plaintext)| plaintext.as_ref()) {
             let (sector, version) = parse_header(plaintext);
             let content = match is_tombstone(plaintext.header) {
+                // The rewrite of an unwritten sector. Every discard has a version that a signer assigned.
+                true if version == VolumeVersion::UNWRITTEN => SectorContent::Unwritten,
                 true => SectorContent::Discarded,
                 false => SectorContent::Written(plaintext.body.clone()),
             };
