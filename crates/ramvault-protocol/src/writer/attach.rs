@@ -130,6 +130,10 @@ impl ArrayWriter {
             }
         }
         self.lag.restart();
+        // The seal may have lost a label that the check has already passed.
+        if self.record.majority_segment > old_record.majority_segment {
+            self.restart_label_check();
+        }
         let was_attached = self.is_attached();
         self.check_owner();
         if self.is_attached() {

@@ -33,6 +33,12 @@ impl ArrayWriter {
         })
     }
 
+    pub(super) fn restart_label_check(&mut self) {
+        if let Some(check) = &mut self.label_check {
+            *check = LabelCheck::default();
+        }
+    }
+
     pub(super) fn drive_label_check(&mut self) {
         let geometry = self.geometry.get_label_geometry().unwrap_or(self.geometry);
         let Some(mut check) = self.label_check.take() else { return };

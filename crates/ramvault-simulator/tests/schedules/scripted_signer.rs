@@ -48,11 +48,19 @@ impl Signer {
     }
 
     pub fn begin_attach(cluster: &mut Cluster, config: VolumeConfig) -> Self {
+        Self::begin_attach_with(cluster, config, Cluster::start_writer)
+    }
+
+    pub fn begin_attach_with(
+        cluster: &mut Cluster,
+        config: VolumeConfig,
+        start_writer: fn(&mut Cluster, usize) -> NodeId,
+    ) -> Self {
         let body_bytes = cluster.get_config().geometry.body_bytes();
         let layout = VolumeLayout::new(CAPACITY, 1, LINE_COUNT, body_bytes, [0; 16]).unwrap();
         Self {
             volume: VolumeState::new(layout, config, Timestamp::ZERO),
-            writers: [0, CACHE_ARRAY].map(|array| (cluster.start_writer(array), 0)),
+            writers: [0, CACHE_ARRAY].map(|array| (start_writer(cluster, array), 0)),
             results: Vec::new(),
         }
     }

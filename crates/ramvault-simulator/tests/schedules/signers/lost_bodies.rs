@@ -219,3 +219,37 @@ fn a_restore_passes_a_lost_body_while_a_further_member_is_dead() {
     run_signer(&mut cluster, &mut signer);
     assert_eq!((signer.volume.get_unrestored_count(), signer.volume.get_counters().rewrite_count), (0, 1));
 }
+
+/// The schedule of seed 4105122558 on d18e6e69. A signer of protocol version 5 writes no headers.
+#[test]
+fn a_standby_repeats_its_label_check_after_a_majority_seal() {
+    let (mut cluster, config) = (start_cluster(), VolumeConfig::default());
+    let mut owner =
+        Signer::begin_attach_with(&mut cluster, config.clone(), Cluster::start_writer_in_version_5);
+    owner.update_counter(&mut cluster, 1);
+    let members = cluster.get_members(CACHE_ARRAY);
+    let late_members = members[10..].to_vec();
+    cluster.drop_messages(move |envelope| {
+        late_members.contains(&envelope.to) && carries_entry(envelope, Version(2))
+    });
+    let member_isolation = cluster.isolate(&members[10..]);
+    owner.update_counter(&mut cluster, 2);
+
+    // The label check passes, and the attach then waits for the home.
+    let mut standby = Signer::begin_attach(&mut cluster, config);
+    let home_isolation = cluster.isolate(&[standby.get_writers()[HOME]]);
+    standby.run_until(&mut cluster, Duration::from_millis(100), |_| false);
+    restart_members(&mut cluster, CACHE_ARRAY, 0..6);
+    cluster.remove_rule(member_isolation);
+    standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    let record = cluster.get_record(CACHE_ARRAY);
+    assert!(record.majority_segment.0 > 0, "the cache array has had no majority seal");
+    let expected = record.owner;
+
+    cluster.remove_rule(home_isolation);
+    standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    assert_eq!(cluster.get_record(CACHE_ARRAY).owner, expected, "the signer with the only copy was fenced");
+    assert_eq!(owner.read_counter(&mut cluster).1, 2);
+    owner.update_counter(&mut cluster, 3);
+    assert_eq!(standby.read_counter(&mut cluster).1, 3);
+}
