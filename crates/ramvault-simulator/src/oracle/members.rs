@@ -269,6 +269,17 @@ impl ArrayOracle {
         }
     }
 
+    /// Returns the newest write of `sector` that `view` must have stored. A joiner with a retained table skips the
+    /// writes through `join_start` until its refill copies them, and reports an `applied` that excludes them.
+    fn find_min_spare_version(&self, view: &MemberView, sector: SectorIndex) -> Version {
+        let newest = self.log.find_newest_version(sector, view.get_applied());
+        let join_start = view.status.record.slots[view.slot.index()].join_start;
+        match view.retained_version {
+            Some(reported) if newest <= join_start => self.log.find_newest_version(sector, reported),
+            _ => newest,
+        }
+    }
+
     fn check_member(&self, view: &MemberView) {
         let MemberView { key, status, .. } = view;
         assert!(
@@ -288,7 +299,7 @@ impl ArrayOracle {
             assert!(
                 is_current
                     || (view.invalid_sectors.contains(&spare.sector)
-                        && spare.version >= self.log.find_newest_version(spare.sector, view.get_applied())),
+                        && spare.version >= self.find_min_spare_version(view, spare.sector)),
                 "bounds: {key:?} keeps the superseded {spare:?}"
             );
         }

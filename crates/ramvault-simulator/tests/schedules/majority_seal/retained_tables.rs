@@ -1,6 +1,6 @@
 //! A majority seal lists a dead member's candidate as a joiner, which keeps its table.
 
-use ramvault_protocol::{RefillMode, ShardLocation};
+use ramvault_protocol::{CellLayout, RefillMode, ShardLocation};
 use ramvault_simulator::Corruption;
 
 use super::*;
@@ -107,6 +107,49 @@ fn erasure_waits_for_the_refill_of_a_retained_table() {
     script.wait_until("the other joiners vote", |cluster| count_voters(cluster) == 12);
     script.run_for(SETTLING_TIME);
     assert!(script.get_status(script.initial_members[12]).stable < version);
+    check_recovery(script, Written(V2));
+}
+
+/// The schedule of seed 4101901061 on d18e6e69.
+#[test]
+fn erasure_waits_for_the_retained_spare_of_a_damaged_cell() {
+    let mut script = Script::start_with_all_spares();
+    let (writer, incumbent, late_member) =
+        (script.writer, script.initial_members[0], script.initial_members[1]);
+    // `stable` stays below `old_version`, so the successor copies and keeps that spare.
+    let old_version = script.get_next_version();
+    script.isolate(&[late_member]);
+    script.write(writer, SECTOR, V3);
+    script.run_for(Duration::from_millis(50));
+    let successor = start_ready_successor(&mut script, 0);
+    let has_old_spare = move |cluster: &Cluster| {
+        let shards = list_shards(cluster, successor);
+        shards.iter().any(|held| held.location == ShardLocation::Spare && held.version == old_version)
+    };
+    script.drop_messages(move |envelope| {
+        envelope.to == successor
+            && (envelope.from == incumbent
+                || matches!(envelope.get_kind(), MessageKind::CatchUpReply | MessageKind::RefillReply))
+    });
+    script.write(writer, SECTOR, V2);
+    script.run_for(Duration::from_millis(50));
+    lose_members(&mut script, successor, 4);
+    let refills = script.hold_messages(match_kind(MessageKind::Refill));
+    recover_home(&mut script);
+    script.wait_until("the successor joins", |cluster| cluster.get_status(successor).role == Role::Refilling);
+    script.corrupt(successor, SECTOR, Corruption::FlipBit(8 * CellLayout::VERSION.start + 40));
+    script.run_for(SETTLING_TIME);
+    assert!(has_old_spare(&script));
+
+    script.release(refills);
+    script.wait_until("the other joiners vote", |cluster| count_voters(cluster) == 12);
+    let writer = script.attach(0);
+    let erasure = script.begin_wait_stable(writer);
+    script.run_for(SETTLING_TIME);
+    assert!(!script.is_stable(writer, erasure));
+    script.heal();
+    script.wait_until("the erasure completes", |cluster| cluster.is_stable(writer, erasure));
+    assert!(!has_old_spare(&script));
     check_recovery(script, Written(V2));
 }
 
