@@ -59,9 +59,13 @@ impl Member {
         let (last, protected) = (self.sequence.last(), self.sequence.protected());
         let limit = self.recovery.catch_up.position_before_force.unwrap_or(LogPosition { last, protected });
         let commit = self.sequence.commit();
+        // Entries before the oldest forced write have their shards. No level with a lower `start` would replace that write.
+        let undecoded_versions = self.recovery.repair.undecoded_writes.iter().map(|&(_, version)| version);
+        let oldest_forced = undecoded_versions.filter(|&version| version > commit).min();
+        let unforced_through = oldest_forced.map_or(commit, Version::previous);
         LogPosition {
-            last: last.min(limit.last.max(commit)),
-            protected: protected.min(limit.protected.max(commit)),
+            last: last.min(limit.last.max(unforced_through)),
+            protected: protected.min(limit.protected.max(unforced_through)),
         }
     }
 }

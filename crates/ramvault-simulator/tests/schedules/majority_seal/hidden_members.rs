@@ -97,3 +97,39 @@ fn a_read_quorum_with_returned_members_adopts_an_accepted_majority_record() {
     script.remove_rule(accepts);
     check_recovery(script, Corrupt);
 }
+
+#[test]
+fn a_forced_write_above_the_next_start_does_not_block_the_level() {
+    let mut script = Script::start_with(|config| config.writer.late_member_margin = 0);
+    script.wait_until_at_rest();
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    let (kept_version, returning_member) = (script.get_next_version(), initial_members[9]);
+    let rolled_back_version = kept_version.next();
+    script.restrict_writer(writer, &initial_members[..10]);
+    script.drop_messages(move |envelope| {
+        envelope.to == writer
+            || (envelope.to == returning_member && carries_entry(envelope, rolled_back_version))
+    });
+    for value in [V2, V3] {
+        script.begin_write(writer, SECTOR, value);
+        script.run_for(Duration::from_millis(1));
+    }
+    assert_eq!([kept_version, rolled_back_version].map(|version| script.count_holders(version)), [10, 9]);
+    script.kill(writer);
+    initial_members[10..].iter().for_each(|&member| script.kill(member));
+    let partition = script.isolate(&[returning_member]);
+    let level = script.drop_messages(match_kind(MessageKind::Leveled));
+    script.order_recovery(0, &initial_members[9..]);
+    script.wait_until("nine members force both writes", |cluster| {
+        let count_forced = |&member: &NodeId| cluster.get_status(member).counters.late_spares;
+        initial_members[..9].iter().all(|member| count_forced(member) == 2)
+    });
+    script.remove_rule(partition);
+    script.run_for(SETTLING_TIME);
+    script.remove_rule(level);
+    let successor = script.begin_attach(0);
+    script.run_for(Duration::from_secs(60));
+    assert!(script.is_attached(successor), "10 voters answer, but the signer has not attached");
+    assert!(!has_majority_sealed(&script));
+    assert_eq!(script.read(successor, SECTOR), Written(V2));
+}
