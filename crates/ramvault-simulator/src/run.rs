@@ -151,9 +151,17 @@ impl Run {
             self.adversary.stop_faults(&mut self.cluster);
         }
         self.wait_until(|run| find_unsettled_state(&run.cluster));
-        self.wait_until(|run| run.workload.advance_final_check(&mut run.cluster, Redundancy::Full));
+        // A probe that began during the faults can lead to a majority seal after `wait_for_recovery` has returned.
+        let mut has_refused_writer = false;
+        self.wait_until(|run| {
+            has_refused_writer = run.has_refused_writer();
+            if has_refused_writer {
+                return None;
+            }
+            run.workload.advance_final_check(&mut run.cluster, Redundancy::Full)
+        });
         self.wait_until(|run| find_unsettled_state(&run.cluster));
-        true
+        !has_refused_writer
     }
 
     /// Waits until each array rests or is lost. Returns whether the workload's final check can follow.
@@ -168,13 +176,16 @@ impl Run {
         let may_lack_label = !cache.version_5_keys.is_empty() && cache.may_have_lost_any();
         let may_refuse =
             scenario.volume.is_some() && (may_lack_label || self.iter_oracles().any(may_lack_sector));
-        let has_refused_writer = |oracle: &ArrayOracle| {
-            let is_live_writer = |node| self.cluster.is_alive(node) && self.cluster.get_slot(node).is_none();
+        !may_refuse && !self.has_refused_writer() && !self.iter_oracles().any(ArrayOracle::may_stay_sealed)
+    }
+
+    /// Returns whether a live writer of protocol version 5 belongs to a recovered home, which refuses its writes.
+    fn has_refused_writer(&self) -> bool {
+        let is_live_writer = |node| self.cluster.is_alive(node) && self.cluster.get_slot(node).is_none();
+        self.iter_oracles().any(|oracle| {
             oracle.refuses_version_5_writes()
                 && oracle.version_5_keys.iter().map(|&key| NodeId::from_key(key)).any(is_live_writer)
-        };
-        !may_refuse
-            && !self.iter_oracles().any(|oracle| oracle.may_stay_sealed() || has_refused_writer(oracle))
+        })
     }
 
     /// Runs until `find_pending` names nothing to wait for.

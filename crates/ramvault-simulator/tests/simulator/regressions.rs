@@ -523,3 +523,28 @@ fn a_successor_does_not_copy_a_corrupt_header_from_the_log() {
 fn the_scan_oracle_expects_a_rewritten_unwritten_sector_to_stay_unwritten() {
     ramvault_simulator::run_seed(4_101_911_014, Default::default());
 }
+
+/// In both seeds, a majority seal of a home is decided after the faults stop, and its signer has protocol version 5.
+#[test]
+fn a_late_majority_seal_may_refuse_a_version_5_signer() {
+    for seed in [4_102_013_862, 4_102_704_458] {
+        let coverage = ramvault_simulator::run_seed(seed, Default::default());
+        let counts = Vec::from_iter(coverage.iter());
+        assert!(counts.contains(&("home_majority_seals", 1)), "seed {seed}");
+        assert!(counts.contains(&("recovered_runs", 0)), "seed {seed}");
+    }
+}
+
+/// Open bug: journal/bugs/suspect-read-is-refused-before-its-timeout.md.
+#[test]
+#[should_panic(expected = "progress: without faults, sector 3 read as Err(Unavailable")]
+fn a_suspect_read_in_a_full_window_waits_for_a_lagging_member() {
+    ramvault_simulator::run_seed(4_102_701_638, Default::default());
+}
+
+/// `a_forced_write_above_the_next_start_does_not_block_the_level` keeps this seed's schedule.
+#[test]
+fn seed_4102707472_keeps_every_invariant() {
+    // A violation panics.
+    ramvault_simulator::run_seed(4_102_707_472, Default::default());
+}

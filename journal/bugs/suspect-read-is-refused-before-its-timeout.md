@@ -1,0 +1,14 @@
+# A suspect read is refused before its timeout
+
+Open. Found by the simulator (seed 4102701638), on a 4+1 array with `read_batches` 1. The read fails as `Unavailable`, and gives no wrong answer.
+
+1. A partition keeps six entries from member 0, and the host corrupts the cells of member 2.
+2. The partition ends. A read fails to decode, so its batch is suspect and needs member 0.
+3. Member 0 defers the read. It leaves the gap to the writer for up to 300 ms (`WRITER_DELAY_FACTOR`), while the writer's retransmission is still in the backoff from the partition.
+4. Suspect batches fill the read window, and other reads are queued. After `SUSPECT_RETRY_COUNT` retries, here 152 ms, the writer refuses the read, although `read_timeout` is 5 s.
+
+Without the early refusal, the seed passes. That refusal keeps lost sectors from blocking all other reads. The default window has 16 batches, and all must be suspect.
+
+No fix was attempted. One option is to move the read to the end of the queue under its old deadline. Another is to end the writer's backoff when a lagging member acknowledges.
+
+Test: `a_suspect_read_in_a_full_window_waits_for_a_lagging_member`, which is expected to fail. It runs the seed, so a change of the draws needs a scripted schedule in its place.
