@@ -548,3 +548,9 @@ fn seed_4102707472_keeps_every_invariant() {
     // A violation panics.
     ramvault_simulator::run_seed(4_102_707_472, Default::default());
 }
+
+/// The forced writes of an abandoned majority seal commit, and the next ballot has a higher `start`.
+#[test]
+fn a_committed_forced_write_does_not_block_a_later_level() {
+    ramvault_simulator::run_seed(4_106_318_303, Default::default());
+}

@@ -59,10 +59,10 @@ impl Member {
         let (last, protected) = (self.sequence.last(), self.sequence.protected());
         let limit = self.recovery.catch_up.position_before_force.unwrap_or(LogPosition { last, protected });
         let commit = self.sequence.commit();
-        // Entries before the oldest forced write have their shards. No level with a lower `start` would replace that write.
+        // Only an uncommitted forced write limits the position, and only from its own version on.
         let undecoded_versions = self.recovery.repair.undecoded_writes.iter().map(|&(_, version)| version);
         let oldest_forced = undecoded_versions.filter(|&version| version > commit).min();
-        let unforced_through = oldest_forced.map_or(commit, Version::previous);
+        let unforced_through = oldest_forced.map_or(last.max(protected), Version::previous);
         LogPosition {
             last: last.min(limit.last.max(unforced_through)),
             protected: protected.min(limit.protected.max(unforced_through)),
