@@ -38,3 +38,7 @@ These options were argued, and none is built.
 By reading, it can also vote on G+2 again, even outside an upgrade, so that this generation gets two contents.
 
 **Test.** `a_host_that_recovered_an_outdated_generation_confirms_no_placement`, for the confirmation.
+
+## A seed that is not traced
+
+Seed 4117005780, found by the simulator, gives a slot of a 6-slot array to a full domain. The record has format 5, no domains and members of two releases, so this too happens during an upgrade. It is not known whether it is one of the cases above, another one, or an error of the simulator's model of leases. Its test is `a_record_without_domains_overfills_no_domain`.

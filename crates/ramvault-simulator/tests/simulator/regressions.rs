@@ -554,3 +554,10 @@ fn seed_4102707472_keeps_every_invariant() {
 fn a_committed_forced_write_does_not_block_a_later_level() {
     ramvault_simulator::run_seed(4_106_318_303, Default::default());
 }
+
+/// Open bug: journal/bugs/open-join-lease-findings.md.
+#[test]
+#[should_panic(expected = "gives slot 4 to the full")]
+fn a_record_without_domains_overfills_no_domain() {
+    ramvault_simulator::run_seed(4_117_005_780, Default::default());
+}
