@@ -17,6 +17,7 @@ use crate::proto::error::Kind;
 use crate::proto::read_request::Mode;
 use crate::proto::{self, Ticket};
 use crate::tickets::Tickets;
+use crate::write_order::{StreamId, WriteOrder};
 
 const MAX_ISSUED_TICKETS: u32 = 4096;
 
@@ -29,6 +30,8 @@ pub(crate) struct Calls {
     tickets: Mutex<Tickets>,
     /// Locked only while `tickets` is.
     open_writes: Mutex<OpenWrites>,
+    /// Locked only while `tickets` is.
+    write_order: Mutex<WriteOrder>,
 }
 
 pub(crate) struct PendingWrite {
@@ -47,7 +50,12 @@ impl PendingWrite {
 
 impl Calls {
     pub fn new(volume: Arc<OnceLock<Volume>>) -> Self {
-        Self { volume, tickets: Mutex::default(), open_writes: Mutex::default() }
+        Self {
+            volume,
+            tickets: Mutex::default(),
+            open_writes: Mutex::default(),
+            write_order: Mutex::default(),
+        }
     }
 
     /// Returns a handle whose operations end after `timeout`.
@@ -77,6 +85,7 @@ impl Calls {
     ) -> Answer<impl Future<Output = Answer<proto::ReadResponse>> + use<>> {
         let mode = Mode::try_from(request.mode)
             .map_err(|_| proto::Error::from_invalid_argument(&format!("mode {} is unknown", request.mode)))?;
+        let sector = require_field(request.sector, "sector")?;
         let volume = self.get_volume(timeout)?;
         let mut tickets = self.tickets.lock();
         let mut open_writes = Vec::new();
@@ -87,9 +96,9 @@ impl Calls {
         let ticket = Some(tickets.issue_ticket());
         drop(tickets);
         let submit_read = move || match mode {
-            Mode::Current => Either::Left(volume.read(request.sector)),
-            Mode::Inspect => Either::Left(volume.inspect(request.sector)),
-            Mode::Tentative => Either::Right(start_tentative_read(&volume, request.sector)),
+            Mode::Current => Either::Left(volume.read(sector)),
+            Mode::Inspect => Either::Left(volume.inspect(sector)),
+            Mode::Tentative => Either::Right(start_tentative_read(&volume, sector)),
         };
         // A read takes no lock, so it would overtake a write that the volume has queued and not sent.
         let read = match open_writes.is_empty() {
@@ -105,10 +114,14 @@ impl Calls {
         &self,
         request: proto::WriteRequest,
         timeout: Option<Duration>,
+        stream: StreamId,
     ) -> Answer<PendingWrite> {
-        self.submit_once(request.ticket, move || {
+        self.submit_once(request.ticket, move |ticket| {
             let writes = request.writes.iter().map(parse_write).collect::<Answer<Vec<_>>>()?;
-            Ok(self.get_volume(timeout)?.write_batch(&writes))
+            let volume = self.get_volume(timeout)?;
+            let targets = writes.iter().map(|write| (write.sector, write.expected.is_none()));
+            self.order_write(&volume, targets, ticket, stream)?;
+            Ok(volume.write_batch(&writes))
         })
     }
 
@@ -116,14 +129,17 @@ impl Calls {
         &self,
         request: proto::AcceptRequest,
         timeout: Option<Duration>,
+        stream: StreamId,
     ) -> Answer<PendingWrite> {
-        self.submit_once(request.ticket, move || {
+        self.submit_once(request.ticket, move |ticket| {
             let expected = require_field(request.expected_version, "expected_version")?.into();
+            let sector = require_field(request.sector, "sector")?;
             let volume = self.get_volume(timeout)?;
+            self.order_write(&volume, [(sector, false)].into_iter(), ticket, stream)?;
             match request.correction {
-                None => Ok(volume.accept(request.sector, expected)),
-                Some(Correction::Data(data)) => Ok(volume.accept_as(request.sector, expected, Some(&data))),
-                Some(Correction::Discard(true)) => Ok(volume.accept_as(request.sector, expected, None)),
+                None => Ok(volume.accept(sector, expected)),
+                Some(Correction::Data(data)) => Ok(volume.accept_as(sector, expected, Some(&data))),
+                Some(Correction::Discard(true)) => Ok(volume.accept_as(sector, expected, None)),
                 Some(Correction::Discard(false)) => {
                     Err(proto::Error::from_invalid_argument("discard is false, expected true or no value"))
                 }
@@ -131,11 +147,37 @@ impl Calls {
         })
     }
 
+    /// Each of `targets` is a sector, and whether its write is unconditional. A conditional one that is late conflicts.
+    fn order_write(
+        &self,
+        volume: &Volume,
+        mut targets: impl Iterator<Item = (u64, bool)> + Clone,
+        ticket: Ticket,
+        stream: StreamId,
+    ) -> Answer<()> {
+        let (mut order, capacity) = (self.write_order.lock(), volume.capacity());
+        let all_targets = targets.clone();
+        if let Some((sector, _)) = targets.find(|&(sector, is_unconditional)| {
+            is_unconditional && sector < capacity && order.is_overtaken(sector, capacity, ticket, stream)
+        }) {
+            let message = format!(
+                "unavailable: a write of sector {sector} with a newer ticket has started; retry with a newly issued ticket"
+            );
+            return Err(proto::Error {
+                sector,
+                is_overtaken: true,
+                ..proto::Error::new(Kind::Unavailable, message)
+            });
+        }
+        all_targets.for_each(|(sector, _)| order.record_write(sector, capacity, ticket, stream));
+        Ok(())
+    }
+
     /// The ticket's check precedes every other refusal, which would claim that no attempt had an effect.
     fn submit_once(
         &self,
         ticket: Option<Ticket>,
-        submit: impl FnOnce() -> Answer<Operation<Version>>,
+        submit: impl FnOnce(Ticket) -> Answer<Operation<Version>>,
     ) -> Answer<PendingWrite> {
         let ticket = require_field(ticket, "ticket; take one from a read, a write or IssueTickets")?;
         let mut tickets = self.tickets.lock();
@@ -144,7 +186,7 @@ impl Calls {
                 format!("outcome unknown: this attempt had no effect, but its ticket {cause}, so an earlier one may have");
             proto::Error::new(Kind::OutcomeUnknown, message)
         })?;
-        let operation = submit()?;
+        let operation = submit(ticket)?;
         let operation = self.open_writes.lock().add_write(ticket, operation);
         Ok(PendingWrite { operation, next_ticket: tickets.issue_ticket() })
     }
@@ -155,7 +197,8 @@ impl Calls {
         timeout: Option<Duration>,
     ) -> Answer<impl Future<Output = Answer<proto::WaitErasedResponse>> + use<>> {
         let version = require_field(request.version, "version")?.into();
-        let operation = self.get_volume(timeout)?.wait_erased(request.sector, version);
+        let operation =
+            self.get_volume(timeout)?.wait_erased(require_field(request.sector, "sector")?, version);
         Ok(async { Ok(operation.await.map(|()| proto::WaitErasedResponse {})?) })
     }
 }

@@ -11,6 +11,7 @@ mod scan;
 mod server;
 mod service;
 mod tickets;
+mod write_order;
 
 /// The messages, the client and the server of `proto/ramvault/v1/volume.proto`.
 pub mod proto {

@@ -59,7 +59,7 @@ impl From<ScanItem> for proto::ScanItem {
 
 /// A field that the caller forgot has its default value, which must not overwrite or discard a sector.
 pub(crate) fn parse_write(write: &proto::SectorWrite) -> Result<BatchWrite<'_>, proto::Error> {
-    let sector = write.sector;
+    let sector = require_field(write.sector, "sector")?;
     let create_error = |fields| {
         proto::Error::from_invalid_argument(&format!("the write of sector {sector} needs {fields} = true"))
     };

@@ -19,6 +19,9 @@ use crate::proto::volume_server::{SERVICE_NAME, VolumeServer};
 use crate::service::Service;
 
 const MAX_CALLS_PER_CONNECTION: u32 = 256;
+/// Beyond this many calls that were cancelled before the server read them, it closes their connection, and so fails
+/// its other calls. It is more than a socket's buffer holds after a stall.
+const MAX_UNREAD_CANCELLED_CALLS: usize = 65_536;
 /// Well above a full batch, so that one with a few sectors too many gets the library's error.
 const MAX_REQUEST_BYTES: usize = 4 * ramvault::MAX_BATCH_SECTORS * ramvault::SECTOR_BYTES;
 /// The health check fails once the cache array has not confirmed this signer for this long.
@@ -54,6 +57,7 @@ pub async fn serve<E: From<tonic::transport::Error>>(
         // With any shutdown signal, the end of `connections` starts a graceful shutdown.
         let server = Server::builder()
             .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+            .http2_max_pending_accept_reset_streams(Some(MAX_UNREAD_CANCELLED_CALLS))
             .add_routes(routes.clone())
             .serve_with_incoming_shutdown(connections, std::future::pending());
         servers.spawn_on(server, worker);

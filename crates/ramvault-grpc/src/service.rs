@@ -1,6 +1,8 @@
 //! The methods of the gRPC service.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, ready};
@@ -14,6 +16,7 @@ use crate::messages::require_field;
 use crate::proto::error::Kind;
 use crate::proto::{self, call, reply, volume_server};
 use crate::scan::start_scan;
+use crate::write_order::StreamId;
 
 /// The volume's other snapshots stay free for its backups.
 const MAX_SCANS: usize = 2;
@@ -25,6 +28,7 @@ pub(crate) struct Service {
     calls: Arc<Calls>,
     scan_permits: Arc<Semaphore>,
     stream_permits: Arc<Semaphore>,
+    next_stream_id: AtomicU64,
 }
 
 impl Service {
@@ -33,6 +37,7 @@ impl Service {
             calls: Arc::new(calls),
             scan_permits: Arc::new(Semaphore::new(MAX_SCANS)),
             stream_permits: Arc::new(Semaphore::new(MAX_EXECUTE_STREAMS)),
+            next_stream_id: AtomicU64::new(1),
         }
     }
 }
@@ -65,16 +70,20 @@ fn split_request<T>(request: Request<T>) -> (T, Option<Duration>) {
     (request.into_inner(), timeout.map(|timeout| timeout - timeout / 10))
 }
 
-fn start_call(calls: &Calls, call: proto::Call) -> Answer<BoxFuture<'static, Answer<reply::Result>>> {
+fn start_call(
+    calls: &Calls,
+    call: proto::Call,
+    stream: StreamId,
+) -> Answer<BoxFuture<'static, Answer<reply::Result>>> {
     use reply::Result as Reply;
     let timeout = (call.timeout_us > 0).then(|| Duration::from_micros(call.timeout_us));
     Ok(match require_field(call.request, "call that this server knows")? {
         call::Request::Read(request) => calls.start_read(request, timeout)?.map_ok(Reply::Read).boxed(),
         call::Request::Write(request) => {
-            calls.start_write(request, timeout)?.wait_for_commit().map_ok(Reply::Write).boxed()
+            calls.start_write(request, timeout, stream)?.wait_for_commit().map_ok(Reply::Write).boxed()
         }
         call::Request::Accept(request) => {
-            calls.start_accept(request, timeout)?.wait_for_commit().map_ok(Reply::Write).boxed()
+            calls.start_accept(request, timeout, stream)?.wait_for_commit().map_ok(Reply::Write).boxed()
         }
         call::Request::WaitErased(request) => {
             calls.start_wait_erased(request, timeout)?.map_ok(Reply::WaitErased).boxed()
@@ -109,12 +118,12 @@ impl volume_server::Volume for Service {
 
     async fn write(&self, request: Request<proto::WriteRequest>) -> Unary<proto::WriteResponse> {
         let (request, timeout) = split_request(request);
-        Ok(Response::new(self.calls.start_write(request, timeout)?.wait_for_commit().await?))
+        Ok(Response::new(self.calls.start_write(request, timeout, None)?.wait_for_commit().await?))
     }
 
     async fn accept(&self, request: Request<proto::AcceptRequest>) -> Unary<proto::WriteResponse> {
         let (request, timeout) = split_request(request);
-        Ok(Response::new(self.calls.start_accept(request, timeout)?.wait_for_commit().await?))
+        Ok(Response::new(self.calls.start_accept(request, timeout, None)?.wait_for_commit().await?))
     }
 
     async fn wait_erased(
@@ -141,13 +150,14 @@ impl volume_server::Volume for Service {
     async fn execute(&self, request: Request<Streaming<proto::Call>>) -> Unary<Self::ExecuteStream> {
         let permit = acquire_permit(&self.stream_permits, MAX_EXECUTE_STREAMS, "Execute streams")?;
         let calls = Arc::clone(&self.calls);
+        let stream = NonZeroU64::new(self.next_stream_id.fetch_add(1, Ordering::Relaxed));
         let start_reply = move |call: proto::Call| {
             let _permit = &permit;
             let id = call.id;
             let create_reply = move |result: Answer<_>| {
                 Ok(proto::Reply { id, result: Some(result.unwrap_or_else(reply::Result::Error)) })
             };
-            ready(start_call(&calls, call)).try_flatten().map(create_reply)
+            ready(start_call(&calls, call, stream)).try_flatten().map(create_reply)
         };
         Ok(Response::new(
             request.into_inner().map_ok(start_reply).try_buffer_unordered(MAX_OPEN_CALLS).boxed(),

@@ -53,8 +53,11 @@ impl TestServer {
         mode: Mode,
         revoked_tickets: &[Ticket],
     ) -> Result<proto::Sector, Status> {
-        let request =
-            proto::ReadRequest { sector, mode: mode.into(), revoked_tickets: revoked_tickets.into() };
+        let request = proto::ReadRequest {
+            sector: Some(sector),
+            mode: mode.into(),
+            revoked_tickets: revoked_tickets.into(),
+        };
         Ok(self.get_client().read(request).await?.into_inner().sector.unwrap())
     }
 
@@ -104,7 +107,7 @@ impl TestServer {
 
 fn create_write(sector: u64, expected: Option<proto::Version>, data: &[u8]) -> proto::SectorWrite {
     proto::SectorWrite {
-        sector,
+        sector: Some(sector),
         condition: Some(expected.map_or(Condition::Unconditional(true), Condition::ExpectedVersion)),
         content: Some(Content::Data(data.to_vec().into())),
     }
@@ -140,7 +143,7 @@ async fn a_batch_commits_whole_or_not_at_all() {
 
     let discard = proto::SectorWrite { content: Some(Content::Discard(true)), ..writes[0].clone() };
     let version = Some(server.write(&[discard]).await.unwrap());
-    server.get_client().wait_erased(proto::WaitErasedRequest { sector: 2, version }).await.unwrap();
+    server.get_client().wait_erased(proto::WaitErasedRequest { sector: Some(2), version }).await.unwrap();
     assert_eq!(server.read(2).await.state(), proto::sector::State::Discarded);
 }
 
@@ -178,6 +181,65 @@ async fn a_write_that_arrives_after_the_read_that_revoked_it_has_no_effect() {
     assert_eq!(server.read(1).await, sector);
 }
 
+/// The first ticket's write has timed out for its caller, and arrives after the caller's next one.
+#[tokio::test]
+async fn a_late_unconditional_write_replaces_no_write_with_a_newer_ticket() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let discard = proto::SectorWrite { content: Some(Content::Discard(true)), ..create_write(2, None, b"") };
+    let conditional_write = create_write(3, Some(proto::Version::default()), b"new");
+    for later_write in [create_write(1, None, b"new"), discard, conditional_write] {
+        let (sector, tickets) = (later_write.sector(), server.issue_tickets(3).await);
+        let version = server.write_with(tickets[2], &[later_write]).await.unwrap();
+        let late_writes = [create_write(0, None, b"old"), create_write(sector, None, b"old")];
+        let result = server.write_with(tickets[1], &late_writes).await;
+        let error = assert_error(result, Code::Unavailable, Kind::Unavailable);
+        assert_eq!((error.is_overtaken, error.sector), (true, sector));
+        assert_eq!(server.read(sector).await.version, Some(version));
+        assert_eq!(server.read(0).await.state(), proto::sector::State::Unwritten);
+        server.write_with(tickets[0], &[create_write(sector, Some(version), b"current")]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn only_the_same_stream_may_write_a_sector_with_an_older_ticket() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let execute_writes = async |tickets: Vec<Ticket>| {
+        let calls = tickets.into_iter().map(|ticket| {
+            let request =
+                proto::WriteRequest { ticket: Some(ticket), writes: vec![create_write(1, None, b"x")] };
+            proto::Call { id: 0, timeout_us: 0, request: Some(call::Request::Write(request)) }
+        });
+        let replies = server.get_client().execute(stream::iter(calls)).await.unwrap().into_inner();
+        let is_written = |reply: proto::Reply| matches!(reply.result, Some(reply::Result::Write(_)));
+        replies.map_ok(is_written).try_collect::<Vec<_>>().await.unwrap()
+    };
+    let tickets = server.issue_tickets(3).await;
+    assert_eq!(execute_writes(vec![tickets[2], tickets[1]]).await, [true, true]);
+    assert_eq!(execute_writes(vec![tickets[0]]).await, [false]);
+}
+
+#[tokio::test]
+async fn a_request_without_a_sector_is_refused() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let version = Some(server.write(&[create_write(0, None, b"key")]).await.unwrap());
+    let (mut client, ticket) = (server.get_client(), Some(server.issue_tickets(1).await[0]));
+    let accept = proto::AcceptRequest { ticket, expected_version: version, ..Default::default() };
+    let results = [
+        server.write(&[proto::SectorWrite { sector: None, ..create_write(0, None, b"") }]).await.map(drop),
+        client.read(proto::ReadRequest::default()).await.map(drop),
+        client.accept(accept).await.map(drop),
+        client.wait_erased(proto::WaitErasedRequest { sector: None, version }).await.map(drop),
+    ];
+    for result in results {
+        let error = assert_error(result, Code::InvalidArgument, Kind::InvalidArgument);
+        assert!(error.message.contains("has no sector"), "{error:?}");
+    }
+    assert_eq!(server.read(0).await.version, version);
+}
+
 /// The write waits for its sector's lock, as it does behind a batch that loads from a slow home.
 #[tokio::test]
 async fn a_read_that_revokes_a_queued_write_waits_for_its_outcome() {
@@ -199,7 +261,11 @@ async fn a_read_that_revokes_a_queued_write_waits_for_its_outcome() {
     let writes = vec![create_write(1, None, b"late")];
     let write = call::Request::Write(proto::WriteRequest { ticket: Some(tickets[0]), writes });
     let create_read = |revoked_tickets| {
-        call::Request::Read(proto::ReadRequest { sector: 1, mode: Mode::Current.into(), revoked_tickets })
+        call::Request::Read(proto::ReadRequest {
+            sector: Some(1),
+            mode: Mode::Current.into(),
+            revoked_tickets,
+        })
     };
     let requests = [write.clone(), write, create_read(tickets), create_read(Vec::new())];
     let calls =
@@ -284,7 +350,7 @@ async fn a_deadline_ends_a_call_with_the_servers_own_error() {
     let cluster = TestVolume::start(CAPACITY);
     let server = TestServer::start(&cluster).await;
     drop(cluster);
-    let mut request = tonic::Request::new(proto::ReadRequest::default());
+    let mut request = tonic::Request::new(proto::ReadRequest { sector: Some(0), ..Default::default() });
     // Below the library's own timeout.
     request.set_timeout(Duration::from_secs(4));
     assert_error(server.get_client().read(request).await, Code::Unavailable, Kind::Unavailable);

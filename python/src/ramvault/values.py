@@ -1,5 +1,6 @@
 """What calls take and return."""
 
+import operator
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from enum import Enum
@@ -66,12 +67,21 @@ class Description(NamedTuple):
     max_batch_sectors: int
 
 
+def require_integer(value: int, name: str) -> int:
+    """protobuf takes None for an absent field."""
+    if isinstance(value, bool) or not hasattr(value, "__index__"):
+        raise TypeError(f"{name} is {type(value).__name__}, expected an integer")
+    return operator.index(value)
+
+
 def decode_version(message: volume_pb2.Version) -> Version:
     return Version(message.epoch, message.counter)
 
 
 def encode_version(version: Version) -> volume_pb2.Version:
-    return volume_pb2.Version(epoch=version.epoch, counter=version.counter)
+    return volume_pb2.Version(
+        epoch=require_integer(version.epoch, "epoch"), counter=require_integer(version.counter, "counter")
+    )
 
 
 def decode_sector(message: volume_pb2.Sector) -> Sector:
@@ -82,7 +92,7 @@ def decode_sector(message: volume_pb2.Sector) -> Sector:
 
 def encode_write(write: SectorWrite) -> volume_pb2.SectorWrite:
     return volume_pb2.SectorWrite(
-        sector=write.sector,
+        sector=require_integer(write.sector, "sector"),
         expected_version=None if write.expected is None else encode_version(write.expected),
         unconditional=True if write.expected is None else None,
         data=write.data,

@@ -17,6 +17,7 @@ from ramvault.errors import (
     ConflictError,
     CorruptError,
     OutcomeUnknownError,
+    OvertakenError,
     UnavailableError,
     VolumeError,
     convert_error,
@@ -33,6 +34,7 @@ from ramvault.values import (
     decode_version,
     encode_version,
     encode_write,
+    require_integer,
 )
 
 SERVICE_PATH = "/ramvault.v1.Volume/"
@@ -44,7 +46,11 @@ CHANNEL_OPTIONS = [
     # The defaults would miss a restarted server for up to 2 minutes.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 200),
+    # By default, all channels to a socket share one connection, which a forked child would inherit.
+    ("grpc.use_local_subchannel_pool", 1),
 ]
+# gRPC takes a longer timeout, such as infinity, for one that has passed.
+MAX_TIMEOUT_S = 365 * 24 * 3600
 MIN_CONFLICT_DELAY_S = 0.001
 MAX_CONFLICT_DELAY_S = 0.05
 # Each read carries them all, so a write that finds this many settles them first.
@@ -61,7 +67,10 @@ class Volume:
 
     def __init__(self, socket_path: str | os.PathLike[str], *, timeout: float = 10.0) -> None:
         self.timeout = timeout
-        address = "unix:" + urllib.parse.quote(os.path.abspath(socket_path))
+        path = os.path.abspath(socket_path)
+        if "," in path:
+            raise ValueError(f"socket_path {path!r} has a comma, which gRPC takes for a list of sockets")
+        address = "unix:" + urllib.parse.quote(os.fsencode(path))
         self._channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
         self._lock = threading.Lock()
         # Serialized, because a part of a message keeps the whole message alive.
@@ -107,9 +116,12 @@ class Volume:
     def write_batch(self, writes: Sequence[SectorWrite], *, timeout: float | None = None) -> Version:
         """Writes 1 to 64 distinct sectors, all or none."""
         deadline = self._compute_deadline(timeout)
-        ticket = self._issue_ticket(writes[0].sector if writes else 0, deadline)
-        request = messages.WriteRequest(writes=map(encode_write, writes), ticket=ticket)
-        return self._write("Write", request, deadline)
+        request = messages.WriteRequest(writes=[encode_write(write) for write in writes])
+        while True:
+            request.ticket.CopyFrom(self._issue_ticket(writes[0].sector if writes else 0, deadline))
+            # This attempt had no effect, and the next ticket is newer than that of the concurrent write.
+            with contextlib.suppress(OvertakenError):
+                return self._write("Write", request, deadline)
 
     def update(
         self, sector: int, change: Callable[[Sector], bytes | None], *, timeout: float | None = None
@@ -132,7 +144,9 @@ class Volume:
 
     def wait_erased(self, sector: int, version: Version, *, timeout: float | None = None) -> None:
         """Waits until no member holds a shard of `sector` that is older than `version`."""
-        request = messages.WaitErasedRequest(sector=sector, version=encode_version(version))
+        request = messages.WaitErasedRequest(
+            sector=require_integer(sector, "sector"), version=encode_version(version)
+        )
         self._call("WaitErased", request, messages.WaitErasedResponse, self._compute_deadline(timeout))
 
     def inspect(self, sector: int, *, timeout: float | None = None) -> Sector:
@@ -153,7 +167,7 @@ class Volume:
             raise ValueError("data and discard are both set, expected at most one")
         deadline = self._compute_deadline(timeout)
         request = messages.AcceptRequest(
-            sector=sector,
+            sector=require_integer(sector, "sector"),
             expected_version=encode_version(expected),
             data=data,
             discard=discard or None,
@@ -166,7 +180,7 @@ class Volume:
 
         A scan may take any time. It fails within twice `timeout` once the server stops answering.
         """
-        timeout = self.timeout if timeout is None else timeout
+        timeout = min(self.timeout if timeout is None else timeout, MAX_TIMEOUT_S)
         # The stream has no deadline, so it must not wait for a server that is down.
         self.describe(timeout=timeout)
         request = messages.ScanRequest(since=None if since is None else encode_version(since))
@@ -177,7 +191,7 @@ class Volume:
         return Scan(decode_version(items.receive_response().snapshot_version), items)
 
     def _compute_deadline(self, timeout: float | None) -> float:
-        return time.monotonic() + (self.timeout if timeout is None else timeout)
+        return time.monotonic() + min(self.timeout if timeout is None else timeout, MAX_TIMEOUT_S)
 
     def _call(
         self, method: str, request: Message, response_type: type[Response], deadline: float
@@ -206,7 +220,9 @@ class Volume:
         with self._lock:
             tickets = self._unsettled_tickets.copy()
         revoked_tickets = map(messages.Ticket.FromString, tickets)
-        request = messages.ReadRequest(sector=sector, mode=mode, revoked_tickets=revoked_tickets)
+        request = messages.ReadRequest(
+            sector=require_integer(sector, "sector"), mode=mode, revoked_tickets=revoked_tickets
+        )
         try:
             response = self._call("Read", request, messages.ReadResponse, deadline)
         except CorruptError:

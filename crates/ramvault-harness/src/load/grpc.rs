@@ -74,8 +74,11 @@ impl Shared {
 
     fn start_update(&self, sector: u64, completion: Completion) {
         let update = Update { snapshot: self.verifier.take_snapshot(sector), completion, change: None };
-        let request =
-            proto::ReadRequest { sector, mode: Mode::Tentative.into(), revoked_tickets: Vec::new() };
+        let request = proto::ReadRequest {
+            sector: Some(sector),
+            mode: Mode::Tentative.into(),
+            revoked_tickets: Vec::new(),
+        };
         self.send_call(update, call::Request::Read(request));
     }
 
@@ -87,7 +90,7 @@ impl Shared {
         };
         let stamp = self.verifier.begin_write(sector);
         let write = proto::SectorWrite {
-            sector,
+            sector: Some(sector),
             condition: Some(Condition::ExpectedVersion(version)),
             content: Some(Content::Data(Vec::from(build_content(sector, stamp)).into())),
         };
