@@ -43,6 +43,12 @@ pub fn format_memory_warning(status: &ClusterStatus) -> Option<String> {
     (count > 0).then(|| format!("warning: {} {advice}", format_count(count, "enclave")))
 }
 
+pub fn format_retired_hosts(status: &ClusterStatus) -> Option<String> {
+    let names = status.list_running_retired_hosts();
+    let advice = "they get no new member or standby until `ramvault readmit-host` names them";
+    (!names.is_empty()).then(|| format!("retired hosts: {}; {advice}", names.join(", ")))
+}
+
 pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     let signer = if status.is_signer_connected() { "connected" } else { "not connected" };
     let releases: BTreeSet<_> = status.iter_members().map(|member| member.release).collect();
@@ -82,6 +88,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
         "HOST", "DOMAIN", "VERSION", "GENERATION", "VOTERS"
     ));
     lines.extend(status.hosts.iter().map(|host| format_host_row(status, host)));
+    lines.extend(format_retired_hosts(status).map(|line| format!("\n{line}")));
     lines.extend(standbys::format_standby_summary(status).map(|summary| format!("\n{summary}")));
     lines.extend(standbys::format_occupied_standbys(status));
     lines.extend(losses::format_array_errors(status).chain(format_lost_sectors(status)));

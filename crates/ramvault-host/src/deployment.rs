@@ -18,6 +18,7 @@ const MAX_NAME_BYTES: usize = 64;
 pub struct Deployment {
     format_version: u32,
     /// Marks the cluster of `ramvault up`: one failure domain suffices, and `down` ends the host process.
+    /// It has no effect in a file with several hosts.
     #[serde(default)]
     pub local: bool,
     #[serde(rename = "host")]
@@ -72,8 +73,10 @@ impl Deployment {
     pub fn parse(text: &str) -> Result<Self> {
         let text = text.to_lowercase();
         toml::from_str::<FormatHeader>(&text)?.validate()?;
-        let deployment: Self = toml::from_str(&text)?;
+        let mut deployment: Self = toml::from_str(&text)?;
         deployment.validate()?;
+        // A file that began as that of `up` may keep the line, and the limit per failure domain must hold.
+        deployment.local &= deployment.hosts.len() == 1;
         Ok(deployment)
     }
 
@@ -211,6 +214,14 @@ ports = [7401, 7600]
         assert_eq!(expected.hosts[0].get_port_range(), Some(7401..=7600));
         let variant = format!("\u{feff}{}", SAMPLE.to_uppercase().replace('\n', "\r\n\r\n"));
         assert_eq!(Deployment::parse(&variant).unwrap(), expected);
+    }
+
+    #[test]
+    fn a_file_with_several_hosts_is_no_local_cluster() {
+        let text = format!("local = true\n{SAMPLE}");
+        assert!(Deployment::parse(&text).unwrap().local);
+        let second_host = "[[host]]\nname = \"b1\"\ndomain = \"rack-b\"\naddress = \"10.0.0.2:7400\"";
+        assert!(!Deployment::parse(&(text + second_host)).unwrap().local);
     }
 
     #[test]

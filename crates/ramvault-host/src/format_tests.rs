@@ -135,14 +135,16 @@ fn a_layout_that_release_0_3_0_has_stored_gets_its_later_fields_back() {
     let mut layout = Layout { enclave_limit: Some(3), ..Layout::clone(&cluster.get_layout()) };
     layout.spare_addresses.insert("h0".to_owned(), ([10, 0, 0, 1], 7).into());
     layout.host_keys.insert("h0".to_owned(), keyring.get_current_keys().control_key);
+    layout.retired_hosts = Some(["h9".to_owned()].into());
     keyring.sign_layout(&mut layout).unwrap();
     let mut value = serde_json::to_value(&layout).unwrap();
-    for name in ["spare_addresses", "enclave_limit", "host_keys"] {
-        value.as_object_mut().unwrap().remove(name).unwrap();
+    // Release 0.4.0 drops the first list, and release 0.3.0 both.
+    for names in [&["retired_hosts"][..], &["spare_addresses", "enclave_limit", "host_keys"]] {
+        names.iter().for_each(|name| drop(value.as_object_mut().unwrap().remove(*name).unwrap()));
+        let decoded: Layout = serde_json::from_value(value.clone()).unwrap();
+        keyring.verify_layout(&decoded).unwrap();
+        assert!(decoded.has_same_plan(&layout));
     }
-    let decoded: Layout = serde_json::from_value(value).unwrap();
-    keyring.verify_layout(&decoded).unwrap();
-    assert!(decoded.has_same_plan(&layout));
 }
 
 #[test]

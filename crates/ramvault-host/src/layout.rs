@@ -4,11 +4,12 @@ mod change;
 mod download;
 mod encoding;
 mod groups;
+mod retired_hosts;
 mod selection;
 mod standbys;
 mod volumes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
@@ -68,6 +69,10 @@ pub struct Layout {
     /// Empty in a local cluster. A daemon of release 0.3.0 has none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) host_keys: crate::control::HostKeys,
+    /// The hosts that `move` has emptied or begun to empty. `None` if a command of release 0.4.0 or earlier has made
+    /// this generation: see [`Layout::list_retired_hosts`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) retired_hosts: Option<BTreeSet<String>>,
     /// The operator's signature on the other fields, so that no host can forge a layout.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signature: Option<crate::ValueSignature>,
@@ -197,7 +202,7 @@ impl Layout {
     pub(crate) fn has_same_plan(&self, other: &Self) -> bool {
         (self.standby_policy, &self.arrays) == (other.standby_policy, &other.arrays)
             && (self.enclave_limit, &self.spare_addresses) == (other.enclave_limit, &other.spare_addresses)
-            && self.host_keys == other.host_keys
+            && (&self.host_keys, &self.retired_hosts) == (&other.host_keys, &other.retired_hosts)
     }
 
     /// Returns false if this layout differs from `base` only in arrays and spare addresses that `host_name` has no part

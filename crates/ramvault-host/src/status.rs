@@ -70,6 +70,9 @@ pub struct HostStatus {
     /// A drain is under way or has finished, so the host starts no member.
     #[serde(default)]
     pub is_drained: bool,
+    /// `move` has emptied it or begun to, so no command gives it a member or a standby.
+    #[serde(default)]
+    pub is_retired: bool,
     /// Its free standbys on whose ports another process listens.
     #[serde(default)]
     pub blocked_standbys: Vec<SocketAddr>,
@@ -398,6 +401,8 @@ impl ClusterStatus {
             layout.iter_members().map(|(_, member)| member.host.as_str()).collect();
         let is_listed = |name: &str| reports.iter().any(|(host, _)| host.name == name);
         hosts.extend(slot_holders.into_iter().filter(|name| !is_listed(name)).map(HostStatus::new_unlisted));
+        let retired_hosts = layout.list_retired_hosts(reports.iter().map(|(host, _)| *host));
+        hosts.iter_mut().for_each(|host| host.is_retired = retired_hosts.contains(&host.name));
 
         let (mut answers, mut failed_probes) = (BTreeMap::new(), Vec::new());
         for (host, report) in reports.iter().filter_map(|(host, report)| Some((host, report.as_ref().ok()?)))

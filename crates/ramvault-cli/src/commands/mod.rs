@@ -21,6 +21,7 @@ mod list_unverified;
 mod migrate;
 mod move_slots;
 mod nbd;
+mod readmit_host;
 mod rebalance;
 mod recover;
 mod restart_host;
@@ -85,6 +86,8 @@ pub enum Command {
     Create(create::Arguments),
     /// Move the slots of a dead or retiring host
     Move(move_slots::Arguments),
+    /// Let hosts that `move` has retired take members and standbys again
+    ReadmitHost(readmit_host::Arguments),
     /// Move enclaves from the fullest hosts to the emptiest, such as new ones
     Rebalance(rebalance::Arguments),
     /// Give up dead members whose replacements cannot finish filling
@@ -142,6 +145,7 @@ impl Command {
             Self::Host(arguments) => host::run(arguments),
             Self::Create(arguments) => create::run(arguments),
             Self::Move(arguments) => move_slots::run(arguments),
+            Self::ReadmitHost(arguments) => readmit_host::run(arguments),
             Self::Rebalance(arguments) => rebalance::run(arguments),
             Self::DeclareDead(arguments) => declare_dead::run(arguments),
             Self::Recover(arguments) => recover::run(arguments),

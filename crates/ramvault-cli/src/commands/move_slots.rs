@@ -12,11 +12,11 @@ pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
 
-    /// The host that gives up all its slots
+    /// The host that gives up all its slots, and gets none from later commands
     #[arg(long, value_name = "HOST")]
     from: String,
 
-    /// The hosts that may take them [default: every reachable host]
+    /// The hosts that may take them [default: every reachable host that is not retired]
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     to: Vec<String>,
 

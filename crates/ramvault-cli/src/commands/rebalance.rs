@@ -7,7 +7,7 @@ use ramvault_host::RebalanceOptions;
 use super::move_slots::{format_totals, print_plan};
 use crate::arguments::{ClusterArguments, ReplacementArguments};
 use crate::progress::create_step_reporter;
-use crate::status_view::format_standby_warning;
+use crate::status_view::{format_retired_hosts, format_standby_warning};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -40,6 +40,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let moves = cluster.rebalance_hosts(&options, &create_step_reporter())?;
     let advice = if moves.is_empty() { "" } else { "; give the signer the new addresses.json" };
     println!("moved {}{advice}", format_totals(&moves));
-    format_standby_warning(&cluster.get_cached_status()).inspect(|warning| eprintln!("{warning}"));
+    let status = cluster.get_cached_status();
+    format_retired_hosts(&status)
+        .into_iter()
+        .chain(format_standby_warning(&status))
+        .for_each(|line| eprintln!("{line}"));
     Ok(())
 }

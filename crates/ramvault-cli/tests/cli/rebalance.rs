@@ -1,5 +1,7 @@
 //! `rebalance`, and the dry runs.
 
+mod retired_hosts;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

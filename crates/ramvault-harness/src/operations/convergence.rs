@@ -23,6 +23,14 @@ impl OperationsTestbed {
             let layout = self.cluster().get_layout();
             let destroyed_hosts = self.list_destroyed_hosts();
             check_hosts(&status, &layout, &destroyed_hosts)?;
+            // The fleet has no new machines, so later rounds need those that `move` has emptied.
+            if let names @ [_, ..] = status.list_running_retired_hosts().as_slice() {
+                self.share_control_key()?;
+                let command_line = format!("readmit-host {}", names.join(" "));
+                let outcome = self.run_operator_command(0, &command_line, None)?;
+                self.write_log(&format!("`{command_line}` {outcome}"));
+                bail!("the hosts {names:?} are retired, and `{command_line}` {outcome}");
+            }
             // Five large domains have room for only 2 standbys, and reinstalled hosts get theirs from an operator.
             if self.topology == Topology::LARGE_DOMAINS
                 && lacks_standbys(&layout, &destroyed_hosts)

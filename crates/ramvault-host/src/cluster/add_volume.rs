@@ -15,6 +15,7 @@ use super::create::{
     PlannedEnclave, count_new_enclaves, create_arrays, explain_placement_error, iter_planned_placements,
 };
 use super::host_set::DirectoryLock;
+use super::retirement::{explain_retired_hosts, is_retired};
 use super::rounds::check_slot_hosts;
 use super::{Cluster, HostSet, Progress, VolumeOptions, is_drained, is_reachable, load_layout, save_layout};
 use crate::control::InitialMemberEnclave;
@@ -180,8 +181,11 @@ impl Cluster {
         layout: &Layout,
         status: &ClusterStatus,
     ) -> Result<Addition> {
-        let is_available =
-            |name: &str| has_generation(status, name, layout.generation) && !is_drained(status, name);
+        let is_available = |name: &str| {
+            has_generation(status, name, layout.generation)
+                && !is_drained(status, name)
+                && !is_retired(status, name)
+        };
         let describe_group = |indexes: Vec<usize>| {
             let arrays = || indexes.iter().map(|&index| &layout.arrays[index]);
             let widest = arrays().max_by_key(|array| array.members.len()).expect("a group has an array");
@@ -213,8 +217,10 @@ impl Cluster {
             }
             error => explain_placement_error(error),
         });
-        let (options, shapes, groups) =
-            result.map_err(|error| match self.deployment().hosts.len() - candidates.len() {
+        let retired_count = status.list_running_retired_hosts().len();
+        let (options, shapes, groups) = result
+            .map_err(|error| explain_retired_hosts(error, status))
+            .map_err(|error| match self.deployment().hosts.len() - candidates.len() - retired_count {
                 0 => error,
                 count => error.context(format!(
                     "{count} hosts are unreachable or drained, and their groups take no array"

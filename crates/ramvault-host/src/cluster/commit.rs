@@ -95,6 +95,8 @@ impl Cluster {
     ) -> Result<()> {
         // Another command's generation makes a host drop the ports that it had reserved for this one.
         layout.check_addresses().context(CONFLICT_MESSAGE)?;
+        layout.retired_hosts.get_or_insert_with(|| base.list_retired_hosts(&self.deployment().hosts));
+        layout.check_retired_hosts(base)?;
         layout.host_keys = self.hosts.collect_host_keys(&layout.host_keys);
         layout.generation += 1;
         let layout = Arc::new(layout);

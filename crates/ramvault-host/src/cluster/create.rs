@@ -386,6 +386,7 @@ impl HostSet {
             standby_policy: StandbyPolicy::default(),
             spare_addresses,
             enclave_limit,
+            retired_hosts: Some(Default::default()),
             signature: None,
         };
         self.keyring.sign_layout(&mut layout)?;

@@ -21,6 +21,7 @@ mod recover;
 mod relocate;
 mod replace;
 mod restart;
+mod retirement;
 mod rotate;
 mod rounds;
 mod spare_addresses;

@@ -17,7 +17,8 @@ use crate::{ArrayState, ClusterStatus, Layout, MemberLayout, MemberState, SlotId
 
 pub struct MoveOptions {
     pub source: String,
-    /// The hosts that may receive slots. Empty means every reachable host.
+    /// The hosts that may receive slots. A retired one that receives some is readmitted. Empty means every
+    /// reachable host that is not retired.
     pub targets: Vec<String>,
     /// The source is unreachable, and its members are given up all at once.
     pub is_dead: bool,
@@ -53,7 +54,7 @@ impl<'a> TargetQueue<'a> {
 }
 
 impl Cluster {
-    /// Returns the number of moved slots. Running it again continues an interrupted move.
+    /// Retires the source, and returns the number of moved slots. Running it again continues an interrupted move.
     pub fn move_slots(&self, options: &MoveOptions, progress: Progress) -> Result<usize> {
         self.empty_host(options, true, progress)
     }
@@ -102,6 +103,11 @@ impl Cluster {
             |layout: &mut Layout, slots: &[SlotId], status: &ClusterStatus| -> Result<()> {
                 let host = queue.take_target(slots);
                 let address = self.reserve_enclave(status, slots, host)?;
+                let retired_hosts = self.edit_retired_hosts(layout);
+                retired_hosts.extend(is_retired.then(|| source.clone()));
+                if !options.targets.is_empty() {
+                    retired_hosts.remove(host);
+                }
                 for &id in slots {
                     let (running, join_segment) =
                         (status.get_member(id), status.arrays[id.array].find_join_segment(id.slot));

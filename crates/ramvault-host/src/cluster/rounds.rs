@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use super::replace::Replacement;
+use super::retirement::is_retired;
 use super::{Cluster, is_drained, is_reachable};
 use crate::{ClusterStatus, HostConfig, Layout, SlotId};
 
@@ -24,6 +25,11 @@ pub(super) fn check_slot_hosts(layout: &Layout, status: &ClusterStatus) -> Resul
         ensure!(is_reachable(status, host), "host {host} is unreachable; see `ramvault status`");
         ensure!(!is_drained(status, host), "host {host} is drained; see `ramvault restart-host --undrain`");
         ensure!(
+            !is_retired(status, host),
+            "host {host} is retired, but still has {id}; run `ramvault move --from {host}` again, or `ramvault \
+             readmit-host {host}`"
+        );
+        ensure!(
             status.arrays[id.array].find_standby(status.get_member(id)).is_none(),
             "{id} runs on a standby; run the command again when it has returned to host {host}"
         );
@@ -34,7 +40,9 @@ pub(super) fn check_slot_hosts(layout: &Layout, status: &ClusterStatus) -> Resul
 impl Cluster {
     pub(super) fn iter_available_hosts(&self, status: &ClusterStatus) -> impl Iterator<Item = &HostConfig> {
         let hosts = self.deployment().hosts.iter();
-        hosts.filter(|host| is_reachable(status, &host.name) && !is_drained(status, &host.name))
+        hosts.filter(|HostConfig { name, .. }| {
+            is_reachable(status, name) && !is_drained(status, name) && !is_retired(status, name)
+        })
     }
 
     /// Returns when every member of the volume has settled. `destinations` was planned for

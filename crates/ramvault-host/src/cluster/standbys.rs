@@ -153,8 +153,8 @@ impl Cluster {
         Ok(())
     }
 
-    /// Like [`Self::assign_standbys`], at the end of a command that has placed members. It leaves
-    /// `retired_host` without any.
+    /// Like [`Self::assign_standbys`], at the end of a command that has placed members. It retires
+    /// `retired_host`, and leaves it without any.
     pub(super) fn refresh_standbys(
         &self,
         policy: Option<StandbyPolicy>,
@@ -165,7 +165,10 @@ impl Cluster {
         }
         let (status, base) = (self.get_status(), self.get_layout());
         let policy = policy.unwrap_or(base.standby_policy);
-        let (layout, new_hosts) = self.plan_standbys(&base, &status, policy, retired_host);
+        let (mut layout, new_hosts) = self.plan_standbys(&base, &status, policy, retired_host);
+        if let Some(name) = retired_host {
+            self.edit_retired_hosts(&mut layout).insert(name.to_owned());
+        }
         self.commit_standbys(&base, layout, new_hosts, &status)
             .and_then(|()| self.update_spare_addresses(&status))
             .context("the members are in place, but not their standbys; run `ramvault assign-standbys`")
@@ -178,7 +181,7 @@ impl Cluster {
         Layout { standby_policy: base.standby_policy, ..layout }
     }
 
-    /// Returns what the hosts that answer and are not drained can take, beside the members and standbys of `layout`.
+    /// Returns what the hosts that answer and are neither drained nor retired can take, beside the members and standbys of `layout`.
     pub(super) fn describe_available_hosts(
         &self,
         layout: &Layout,

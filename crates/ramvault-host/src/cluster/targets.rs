@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use ramvault_protocol::MemoryPlan;
 
 use super::capacity::{compute_member_bytes, describe_target, sum_member_bytes};
+use super::retirement::{explain_retired_hosts, is_retired};
 use super::standbys::may_have_unseen_occupant;
 use super::{Cluster, is_drained, is_reachable};
 use crate::placement::{Location, Planner, merge_siblings};
@@ -100,15 +101,19 @@ impl Cluster {
             let is_available = is_reachable(status, &host.name) && !is_drained(status, &host.name);
             // A slot on a standby moves only if it cannot return to its own host.
             let is_own_host = slots.iter().any(|&id| layout.get_member(id).host == host.name);
-            host.name != source && !is_own_host && is_available && (is_named || target_names.is_empty())
+            let is_default_target = target_names.is_empty() && !is_retired(status, &host.name);
+            host.name != source && !is_own_host && is_available && (is_named || is_default_target)
         };
         let hosts = self.deployment().hosts.iter().filter(is_target);
         let candidates: Vec<_> =
             hosts.map(|host| describe_target(host, &member_bytes, layout, status)).collect();
-        ensure!(
-            !candidates.is_empty() || slots.is_empty(),
-            "no other host is reachable and undrained, and can run the slots"
-        );
+        let explain_error =
+            |error| if target_names.is_empty() { explain_retired_hosts(error, status) } else { error };
+        if candidates.is_empty() && !slots.is_empty() {
+            return Err(explain_error(anyhow!(
+                "no other host is reachable and undrained, and can run the slots"
+            )));
+        }
         let mut planner = Planner { candidates, domain_limit: 0 };
 
         let remove_source =
@@ -152,7 +157,8 @@ impl Cluster {
             let excluded = Vec::from_iter(planner.candidates.extract_if(.., |host| is_blocked(&host.name)));
             let host = planner
                 .place_enclave(&siblings, sum_member_bytes(&member_bytes, &slots))
-                .with_context(|| format!("cannot move {}", slots[0]))?
+                .with_context(|| format!("cannot move {}", slots[0]))
+                .map_err(explain_error)?
                 .host;
             planner.candidates.extend(excluded);
             slots.iter().for_each(|id| slot_hosts[id.array].add_host(slot, &host, Presence::Member));

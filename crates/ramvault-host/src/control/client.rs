@@ -75,6 +75,7 @@ impl HostClient {
             host_name: self.host.name.clone(),
             volume_id: self.volume_id,
             supports_volumes: true,
+            supports_retired_hosts: true,
             request,
         };
         let mut exchange = || -> Result<T> {

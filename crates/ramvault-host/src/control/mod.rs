@@ -46,6 +46,9 @@ pub(crate) struct Envelope {
     /// Release 0.3.0 omits it. It would take all arrays of a layout for one volume.
     #[serde(default)]
     pub supports_volumes: bool,
+    /// Release 0.4.0 omits it. Its commands would drop `Layout::retired_hosts`, and place members on those hosts.
+    #[serde(default)]
+    pub supports_retired_hosts: bool,
     pub request: Request,
 }
 

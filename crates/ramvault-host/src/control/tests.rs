@@ -152,6 +152,7 @@ fn the_status_key_and_a_hosts_keys_read_but_change_nothing() {
             host_name: LOCAL_HOST_NAME.into(),
             volume_id: None,
             supports_volumes: true,
+            supports_retired_hosts: true,
             request: Request::EraseVolume,
         };
         let envelope = super::authentication::EncodedEnvelope::new(&envelope).unwrap();

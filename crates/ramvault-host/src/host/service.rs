@@ -205,7 +205,7 @@ impl Service {
         upload: Option<Result<StagedExecutable>>,
         download: &mut Option<File>,
     ) -> Result<Value> {
-        let Envelope { host_name, volume_id, supports_volumes, request } = envelope;
+        let Envelope { host_name, volume_id, supports_volumes, supports_retired_hosts, request } = envelope;
         if let Request::Change(ChangeRequest::ClaimHost { creation_id, .. }) = request
             && self.renew_claim(creation_id)
         {
@@ -249,6 +249,14 @@ impl Service {
         ensure!(
             supports_volumes || layout.as_ref().is_none_or(|layout| !layout.has_added_volumes()),
             "a volume was added to this deployment, so its commands and daemons need release 0.4.0 or later"
+        );
+        let is_vote = matches!(
+            request,
+            Request::Change(ChangeRequest::CastVote { .. } | ChangeRequest::CastCompactVote(_))
+        );
+        ensure!(
+            supports_retired_hosts || !is_vote || !layout.as_deref().is_some_and(Layout::has_retired_hosts),
+            "the layout has retired hosts, so a command that changes it needs a release after 0.4.0"
         );
         let get_newer_layout = |generation| layout.clone().filter(|layout| layout.generation > generation);
         Ok(match request {

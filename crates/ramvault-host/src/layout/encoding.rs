@@ -1,7 +1,7 @@
-//! A command or daemon of release 0.3.0 stores and sends a layout without the fields that it does not know. It keeps the
-//! signed copy, so decoding takes them from that.
+//! A command or daemon of an earlier release stores and sends a layout without the fields that it does not know. It keeps
+//! the signed copy, so decoding takes them from that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -15,6 +15,7 @@ struct LaterFields {
     spare_addresses: BTreeMap<String, SocketAddr>,
     enclave_limit: Option<usize>,
     host_keys: HostKeys,
+    retired_hosts: Option<BTreeSet<String>>,
 }
 
 impl Serialize for Layout {
@@ -26,14 +27,18 @@ impl Serialize for Layout {
 impl<'de> Deserialize<'de> for Layout {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut layout = Self::deserialize(deserializer)?;
-        if layout.spare_addresses.is_empty()
-            && layout.enclave_limit.is_none()
-            && layout.host_keys.is_empty()
+        if layout.retired_hosts.is_none()
             // `check_signed_copy` reports a copy that does not parse.
             && let Some(Ok(fields)) = layout.signature.as_ref().map(|signature| signature.parse_copy::<LaterFields>())
         {
-            (layout.spare_addresses, layout.enclave_limit, layout.host_keys) =
-                (fields.spare_addresses, fields.enclave_limit, fields.host_keys);
+            layout.retired_hosts = fields.retired_hosts;
+            if layout.spare_addresses.is_empty()
+                && layout.enclave_limit.is_none()
+                && layout.host_keys.is_empty()
+            {
+                (layout.spare_addresses, layout.enclave_limit, layout.host_keys) =
+                    (fields.spare_addresses, fields.enclave_limit, fields.host_keys);
+            }
         }
         Ok(layout)
     }

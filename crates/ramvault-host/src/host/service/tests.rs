@@ -104,3 +104,28 @@ fn a_claim_is_checked_against_the_amounts_that_another_host_has_read() {
     let result = service.check_memory_claim(None, 1, 1 << 20, serde_json::from_value(amounts).unwrap());
     assert!(result.err().unwrap().to_string().contains("other volumes have reserved"));
 }
+
+#[test]
+fn a_host_gives_no_vote_to_a_command_that_would_forget_the_retired_hosts() {
+    let (root, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (directory, address) = (ClusterDirectory::new(root.path()), listener.local_addr().unwrap());
+    KeyKind::ALL.iter().for_each(|&kind| assert!(directory.generate_key(kind).unwrap()));
+    let (keyring, service) =
+        (Keyring::load_for_operator(&directory).unwrap(), create_service(directory, address));
+    let [base, mut layout, _] = crate::layout::create_volume_generations();
+    let client = HostClient { host: service.config.clone(), keyring, volume_id: Some(base.volume_id) };
+    let request_vote = |layout: &Layout, supports_retired_hosts| {
+        *service.layout.lock() = Some(Arc::new(layout.clone()));
+        let (base, phase) = (Arc::new(base.clone()), crate::agreement::Phase::Prepare(Default::default()));
+        let (client, request) = (client.clone(), Request::Change(ChangeRequest::CastVote { base, phase }));
+        std::thread::spawn(move || client.send_request::<Value>(request));
+        let stream = listener.accept().unwrap().0.into();
+        let (_channel, caller, envelope) =
+            accept_request(stream, LOCAL_HOST_NAME, &service.keyring, &|| true).unwrap();
+        service.handle_request(&caller, Envelope { supports_retired_hosts, ..envelope }, None, &mut None)
+    };
+    request_vote(&layout, false).unwrap();
+    layout.retired_hosts = Some(["h0".to_owned()].into());
+    request_vote(&layout, true).unwrap();
+    assert!(request_vote(&layout, false).unwrap_err().to_string().contains("has retired hosts"));
+}
