@@ -113,6 +113,14 @@ impl Chain {
         self.0.last().expect("a chain has its full backup")
     }
 
+    /// Compares every part with its hash in the manifest, which needs no identity.
+    pub(crate) fn verify_digests(&self) -> Result<(), BackupError> {
+        let mut buffer = Vec::new();
+        self.0.iter().try_for_each(|backup| {
+            (0..backup.manifest.parts.len()).try_for_each(|index| backup.read_ciphertext(index, &mut buffer))
+        })
+    }
+
     /// Returns all its backups, oldest first.
     pub fn list_backups(&self) -> &[Arc<Backup>] {
         &self.0
@@ -120,7 +128,7 @@ impl Chain {
 }
 
 /// The backups of one volume. It verifies each on first use.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Catalog {
     pub(crate) directory: PathBuf,
     key: ManifestVerifyingKey,
@@ -187,6 +195,16 @@ impl Catalog {
         self.names.iter().copied().collect()
     }
 
+    /// Returns the names before `name`, oldest first.
+    pub(crate) fn iter_names_before(&self, name: BackupName) -> impl DoubleEndedIterator<Item = BackupName> {
+        self.names.range(..name).copied()
+    }
+
+    /// Adds a backup that was published after the listing.
+    pub(crate) fn add_name(&mut self, name: BackupName) {
+        self.names.insert(name);
+    }
+
     pub(crate) fn get_next_sequence(&self) -> u64 {
         self.names.last().map_or(1, |name| name.sequence + 1)
     }
@@ -203,16 +221,24 @@ impl Catalog {
 
     /// Returns the newest full backup with all later increments. It never settles for an older state.
     pub fn load_chain(&mut self) -> Result<Chain, BackupError> {
-        let Some(&full_name) = self.names.iter().rfind(|name| name.is_full) else {
+        match self.names.last() {
+            Some(&name) => self.load_chain_until(name),
+            None => Err(self.report_no_full_backup()),
+        }
+    }
+
+    /// Returns the chain that ends with `last_name`.
+    pub(crate) fn load_chain_until(&mut self, last_name: BackupName) -> Result<Chain, BackupError> {
+        if !self.names.contains(&last_name) {
+            return Err(self.refuse_backup(last_name, Defect::Missing));
+        }
+        let Some(&full_name) = self.names.range(..=last_name).rfind(|name| name.is_full) else {
             // A foreign increment is a more exact cause.
-            self.names.last().copied().map(|name| self.load_backup(name)).transpose()?;
-            return Err(BackupError::NoFullBackup {
-                directory: self.directory.clone(),
-                volume_id: self.key.volume_id,
-            });
+            self.load_backup(last_name)?;
+            return Err(self.report_no_full_backup());
         };
         let mut chain = Chain(vec![self.load_backup(full_name)?]);
-        for sequence in full_name.sequence + 1..self.get_next_sequence() {
+        for sequence in full_name.sequence + 1..=last_name.sequence {
             let name = BackupName { sequence, is_full: false };
             if !self.names.contains(&name) {
                 return Err(self.refuse_backup(name, Defect::Missing));
@@ -238,28 +264,29 @@ impl Catalog {
         increment.unwrap_or_else(|| Arc::clone(newest))
     }
 
-    /// Returns the intact backups before `chain`, newest first, and the refusal of each other one.
+    /// Returns the refusal of each damaged backup before `chain`, newest first.
     ///
     /// It fails if one has a later version than `chain`, which then comes from another copy of the directory.
-    pub fn load_older_backups(
-        &mut self,
-        chain: &Chain,
-    ) -> Result<(Vec<Arc<Backup>>, Vec<BackupError>), BackupError> {
-        let (mut backups, mut refusals, newest) = (Vec::new(), Vec::new(), &chain.get_newest().manifest);
+    pub(crate) fn check_older_backups(&mut self, chain: &Chain) -> Result<Vec<BackupError>, BackupError> {
+        let (mut refusals, newest) = (Vec::new(), &chain.get_newest().manifest);
         for name in Vec::from_iter(self.names.range(..chain.get_full().manifest.get_name()).rev().copied()) {
             match self.load_backup(name) {
                 Ok(backup) if backup.manifest.version > newest.version => {
                     let defect = Defect::Forked { other_name: format!("{name}, which has a later version") };
                     return Err(self.refuse_backup(chain.get_full().manifest.get_name(), defect));
                 }
-                Ok(backup) => backups.push(backup),
+                Ok(_) => {}
                 Err(error) => refusals.push(error),
             }
         }
-        Ok((backups, refusals))
+        Ok(refusals)
     }
 
-    fn refuse_backup(&self, name: BackupName, defect: Defect) -> BackupError {
+    fn report_no_full_backup(&self) -> BackupError {
+        BackupError::NoFullBackup { directory: self.directory.clone(), volume_id: self.key.volume_id }
+    }
+
+    pub(crate) fn refuse_backup(&self, name: BackupName, defect: Defect) -> BackupError {
         BackupError::Refused {
             path: self.directory.join(name.to_string()),
             sequence: Some(name.sequence),

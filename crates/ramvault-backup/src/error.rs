@@ -22,6 +22,9 @@ pub enum BackupError {
     Refused { path: PathBuf, sequence: Option<u64>, defect: Defect },
     #[error("no given identity decrypts {}, which is encrypted to {}", path.display(), recipients.join(", "))]
     WrongIdentity { path: PathBuf, recipients: Vec<String> },
+    /// `cause` concerns a backup before the newest chain. An even earlier one may have outdated states of the sectors.
+    #[error("{sector_count} lost or missing sectors need an earlier backup, but {cause}")]
+    BrokenFallback { sector_count: u64, cause: Box<Self> },
     #[error("another process has published {} first", path.display())]
     Superseded { path: PathBuf },
     #[error("an online migration has changed the volume; export again")]
@@ -47,7 +50,7 @@ pub enum Defect {
     #[error("altered: it does not start like a manifest")]
     NotAManifest,
     #[error(
-        "altered, or from a later release: it has format {actual}, and this build reads format {expected}"
+        "altered, or from a later release: it has format {actual}, and this build reads up to format {expected}"
     )]
     UnsupportedFormat { expected: u32, actual: u32 },
     #[error("altered: its signature does not match the volume's credential")]
@@ -88,6 +91,7 @@ impl BackupError {
     pub fn get_defect(&self) -> Option<&Defect> {
         match self {
             Self::Refused { defect, .. } => Some(defect),
+            Self::BrokenFallback { cause, .. } => cause.get_defect(),
             _ => None,
         }
     }

@@ -1,7 +1,8 @@
 //! The signed description of one backup.
 //!
 //! The file is [`MAGIC`], the format and the length of the body (each a little-endian `u32`), the volume's id, the body,
-//! which is the postcard encoding of [`Manifest`], and the Ed25519 signature of all that. Only a signed body is parsed.
+//! and the Ed25519 signature of all that. The body is the postcard encoding of [`Manifest`], followed since format 2 by
+//! that of [`Coverage`]. Only a signed body is parsed.
 
 use std::fmt;
 use std::time::{Duration, SystemTime};
@@ -10,20 +11,22 @@ use ramvault::{ManifestSigningKey, ManifestVerifyingKey, Version};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Defect, SectorCounts};
+use crate::{Defect, Fallback, SectorCounts};
 
 const MAGIC: &[u8; 16] = b"ramvault backup\n";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// It has no [`Coverage`].
+const FIRST_FORMAT: u32 = 1;
 const PREFIX_BYTES: usize = MAGIC.len() + 4 + 4 + 32;
 const SIGNATURE_BYTES: usize = 64;
 /// Enough for the parts and the lost sectors of 400 million sectors.
-pub(crate) const MAX_MANIFEST_BYTES: u64 = 64 << 20;
+pub(crate) const MAX_MANIFEST_BYTES: u64 = 192 << 20;
 
 /// A SHA-256 hash.
 pub type Digest = [u8; 32];
 
 /// Identifies a backup among those of its volume, and names its directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BackupName {
     /// Counts from 1. A full backup that was written beside the increments shares the number of the one before it.
     pub sequence: u64,
@@ -67,7 +70,7 @@ pub struct Manifest {
     pub recipients: Vec<String>,
     /// The states of its sectors.
     pub counts: SectorCounts,
-    /// The sectors that it has as lost. Retention keeps the backups that may have their bodies.
+    /// The sectors that it has as lost.
     pub lost_sectors: RoaringBitmap,
     /// The highest known version of those.
     pub newest_lost_version: Version,
@@ -75,6 +78,19 @@ pub struct Manifest {
     pub unread_sectors: RoaringBitmap,
     /// The encrypted files, by index.
     pub parts: Vec<PartSummary>,
+    /// `None` in format 1.
+    #[serde(skip)]
+    pub coverage: Option<Coverage>,
+}
+
+/// What a backup asserts about the sectors of which it has no state, so that a search for them can skip it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Coverage {
+    /// Of a full backup: its lost and missing sectors. Of an increment: those of the newest full backup for which it has
+    /// no state either.
+    pub absent_sectors: RoaringBitmap,
+    /// Of a full backup: where the search for `absent_sectors` continues.
+    pub fallbacks: Vec<Fallback>,
 }
 
 /// The size and the hash of an encrypted file.
@@ -96,6 +112,14 @@ impl Manifest {
         self.parts.iter().fold(0, |sum, part| part.bytes.saturating_add(sum))
     }
 
+    /// Returns the sectors for which a full backup may leave the state to an earlier one.
+    pub(crate) fn list_unknown_sectors(&self) -> RoaringBitmap {
+        match &self.coverage {
+            Some(coverage) => coverage.absent_sectors.clone(),
+            None => &self.lost_sectors | &self.unread_sectors,
+        }
+    }
+
     /// Returns the time since the snapshot, by this machine's clock.
     pub fn get_age(&self) -> Duration {
         Duration::from_millis(get_unix_time_ms().saturating_sub(self.unix_time_ms))
@@ -103,7 +127,11 @@ impl Manifest {
 
     /// Returns the signed file.
     pub fn encode(&self, key: &ManifestSigningKey) -> Vec<u8> {
-        sign_manifest_body(&postcard::to_vec(self).expect("a vector accepts any manifest"), key)
+        let (format, body) = match &self.coverage {
+            Some(coverage) => (FORMAT, postcard::to_vec(&(self, coverage))),
+            None => (FIRST_FORMAT, postcard::to_vec(self)),
+        };
+        sign_body(format, &body.expect("a vector accepts any manifest"), key)
     }
 
     /// Verifies and parses the output of [`encode`](Self::encode).
@@ -116,7 +144,7 @@ impl Manifest {
             return Err(Defect::Truncated { expected_bytes, actual_bytes: bytes.len() as u64 });
         };
         let read_field = |index: usize| u32::from_le_bytes(prefix[MAGIC.len()..].as_chunks().0[index]);
-        if read_field(0) != FORMAT {
+        if !(FIRST_FORMAT..=FORMAT).contains(&read_field(0)) {
             return Err(Defect::UnsupportedFormat { expected: FORMAT, actual: read_field(0) });
         }
         check_size(u64::from(read_field(1)) + (PREFIX_BYTES + SIGNATURE_BYTES) as u64, bytes.len() as u64)?;
@@ -132,15 +160,24 @@ impl Manifest {
         if !key.verify_manifest(signed_bytes, signature) {
             return Err(Defect::WrongSignature);
         }
-        postcard::from_bytes_exact(&signed_bytes[PREFIX_BYTES..])
-            .map_err(|error| Defect::Malformed(error.to_string()))
+        let body = &signed_bytes[PREFIX_BYTES..];
+        let result = match read_field(0) {
+            FIRST_FORMAT => postcard::from_bytes_exact(body),
+            _ => postcard::from_bytes_exact(body)
+                .map(|(manifest, coverage)| Self { coverage: Some(coverage), ..manifest }),
+        };
+        result.map_err(|error| Defect::Malformed(error.to_string()))
     }
 }
 
 /// Returns the manifest file around `body`. The fuzzer signs its inputs with it, so that they reach the parser.
 pub fn sign_manifest_body(body: &[u8], key: &ManifestSigningKey) -> Vec<u8> {
+    sign_body(FORMAT, body, key)
+}
+
+fn sign_body(format: u32, body: &[u8], key: &ManifestSigningKey) -> Vec<u8> {
     let (length, volume_id) = ((body.len() as u32).to_le_bytes(), key.get_verifying_key().volume_id);
-    let mut bytes = [MAGIC, &FORMAT.to_le_bytes()[..], &length, &volume_id.0.0, body].concat();
+    let mut bytes = [MAGIC, &format.to_le_bytes()[..], &length, &volume_id.0.0, body].concat();
     bytes.extend(key.sign_manifest(&bytes));
     bytes
 }

@@ -1,16 +1,14 @@
 //! Reads the state of every sector from a chain, newest backup first, on several threads.
 
-use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
 use crossbeam_channel::Receiver;
-use ramvault::{ManifestVerifyingKey, Version, VolumeId};
-use roaring::RoaringBitmap;
+use ramvault::{ManifestVerifyingKey, VolumeId};
 
-use crate::{Backup, BackupError, Catalog, Chain, Content, Defect, Identities, Part, Record};
+use crate::{Backup, BackupError, Catalog, Chain, Defect, Identities, Part, SectorStream};
 
 /// Each holds a part as ciphertext and as plaintext, 34 MB.
 const MAX_THREAD_COUNT: usize = 12;
@@ -19,8 +17,9 @@ const MAX_THREAD_COUNT: usize = 12;
 pub struct BackupReader {
     volume_id: VolumeId,
     chain: Chain,
-    /// Newest first. They may have the bodies of sectors that the chain has as lost.
-    older_backups: Vec<Arc<Backup>>,
+    /// The backups before the chain may have the sectors that it has as lost or missing.
+    pub(crate) catalog: Catalog,
+    pub(crate) are_older_copies_allowed: bool,
     older_refusals: Vec<BackupError>,
     identities: Arc<Identities>,
 }
@@ -37,14 +36,21 @@ impl BackupReader {
         last_sequence.inspect(|&sequence| catalog.truncate(sequence));
         let chain = catalog.load_chain()?;
         chain.list_backups().iter().try_for_each(|backup| backup.check_identities(&identities))?;
-        let (older_backups, older_refusals) = catalog.load_older_backups(&chain)?;
+        let older_refusals = catalog.check_older_backups(&chain)?;
         Ok(Self {
             volume_id: key.volume_id,
             chain,
-            older_backups,
+            catalog,
+            are_older_copies_allowed: false,
             older_refusals,
             identities: Arc::new(identities),
         })
+    }
+
+    /// Skips what is damaged or missing before the chain, instead of failing with [`BackupError::BrokenFallback`]. A lost
+    /// or missing sector can then get a state that a skipped backup had replaced, such as a deleted key.
+    pub fn allow_older_copies(&mut self) {
+        self.are_older_copies_allowed = true;
     }
 
     /// Returns the backups whose state it reads.
@@ -61,7 +67,8 @@ impl BackupReader {
         Err(BackupError::Refused { path: self.chain.get_full().path.clone(), sequence: None, defect })
     }
 
-    /// Returns what is wrong with backups before the chain. They matter only for sectors that the chain has as lost.
+    /// Returns what is wrong with backups before the chain. They matter only for sectors that the chain has as lost
+    /// or missing.
     pub fn list_older_refusals(&self) -> &[BackupError] {
         &self.older_refusals
     }
@@ -71,26 +78,27 @@ impl BackupReader {
         self.chain.list_backups().iter().map(|backup| backup.manifest.parts.len() as u64).sum()
     }
 
-    /// Checks the hash of every part of the chain, and reports the number checked so far. Each later read checks it again.
+    /// Checks the hash of every part that a read needs, and reports the number of the chain's parts checked so far. Each
+    /// later read checks it again.
     pub fn verify_parts(&self, mut report_progress: impl FnMut(u64)) -> Result<(), BackupError> {
+        if !self.chain.get_full().manifest.list_unknown_sectors().is_empty() {
+            // Only the plaintext shows which earlier backups are needed.
+            let mut stream = self.read_sectors()?;
+            while stream.read_part(|_| ())? {
+                report_progress(stream.get_part_count());
+            }
+            return Ok(());
+        }
         let results = read_parts(self.chain.list_backups().iter(), Backup::read_ciphertext)?;
         (1..).zip(results).try_for_each(|(part_count, result)| result.map(|()| report_progress(part_count)))
     }
 
     /// Starts to decrypt the chain.
     pub fn read_sectors(&self) -> Result<SectorStream<'_>, BackupError> {
-        Ok(SectorStream {
-            reader: self,
-            parts: self.decrypt_parts(self.chain.list_backups().iter().rev())?,
-            is_in_chain: true,
-            seen_sectors: RoaringBitmap::new(),
-            lost_sectors: BTreeMap::new(),
-            part_count: 0,
-            skipped_parts: Vec::new(),
-        })
+        SectorStream::start(self)
     }
 
-    fn decrypt_parts<'a>(
+    pub(crate) fn decrypt_parts<'a>(
         &self,
         backups: impl Iterator<Item = &'a Arc<Backup>>,
     ) -> Result<PartResults<Part>, BackupError> {
@@ -102,88 +110,8 @@ impl BackupReader {
     }
 }
 
-/// The state of each sector at the chain's version, once. A sector that it omits was never written.
-///
-/// A missing or erased sector hides its copies in earlier backups. A lost one does not: the stream gives its newest
-/// earlier body, with that body's version, and gives it as lost, at the end, only if there is none.
-pub struct SectorStream<'a> {
-    reader: &'a BackupReader,
-    parts: PartResults<Part>,
-    is_in_chain: bool,
-    seen_sectors: RoaringBitmap,
-    lost_sectors: BTreeMap<u32, LostSector>,
-    part_count: u64,
-    skipped_parts: Vec<BackupError>,
-}
-
-struct LostSector {
-    version: Version,
-    is_unverified: bool,
-}
-
-impl SectorStream<'_> {
-    /// Calls `visit` for each sector that the next part decides. Returns false once every sector has been given.
-    pub fn read_part(&mut self, mut visit: impl FnMut(Record<'_>)) -> Result<bool, BackupError> {
-        if !self.is_in_chain && self.lost_sectors.is_empty() {
-            return Ok(false);
-        }
-        match self.parts.next() {
-            Some(Ok(part)) => {
-                self.part_count += u64::from(self.is_in_chain);
-                part.iter_records().filter_map(|record| self.decide_sector(record)).for_each(visit);
-            }
-            Some(Err(error)) if self.is_in_chain => return Err(error),
-            Some(Err(error)) => self.skipped_parts.push(error),
-            None if self.is_in_chain => {
-                self.is_in_chain = false;
-                if !self.lost_sectors.is_empty() {
-                    self.parts = self.reader.decrypt_parts(self.reader.older_backups.iter())?;
-                }
-            }
-            None => {
-                for (sector, LostSector { version, is_unverified }) in std::mem::take(&mut self.lost_sectors)
-                {
-                    visit(Record { sector, version, content: Content::Lost, is_unverified });
-                }
-            }
-        }
-        Ok(true)
-    }
-
-    /// Returns the sector's state, if `record`, which is older than all before it, decides that.
-    fn decide_sector<'a>(&mut self, record: Record<'a>) -> Option<Record<'a>> {
-        if self.is_in_chain && self.seen_sectors.insert(record.sector) {
-            if record.content != Content::Lost {
-                return Some(record);
-            }
-            let Record { sector, version, is_unverified, .. } = record;
-            self.lost_sectors.insert(sector, LostSector { version, is_unverified });
-            return None;
-        }
-        if record.content == Content::Lost {
-            return None;
-        }
-        let LostSector { version, is_unverified } = self.lost_sectors.remove(&record.sector)?;
-        Some(match record.content {
-            Content::Written(_) => record,
-            // Any earlier body was deleted before the lost write, and must not come back.
-            _ => Record { sector: record.sector, version, content: Content::Lost, is_unverified },
-        })
-    }
-
-    /// Returns the number of the chain's parts that it has read.
-    pub fn get_part_count(&self) -> u64 {
-        self.part_count
-    }
-
-    /// Returns the refusal of each part before the chain that it searched for a lost sector.
-    pub fn take_skipped_parts(&mut self) -> Vec<BackupError> {
-        std::mem::take(&mut self.skipped_parts)
-    }
-}
-
 /// The results of reading parts, in order. Dropping it ends the threads.
-struct PartResults<T> {
+pub(crate) struct PartResults<T> {
     /// Part `index` comes from `receivers[index % receivers.len()]`.
     receivers: Vec<Receiver<Result<T, BackupError>>>,
     indexes: std::ops::Range<usize>,

@@ -37,9 +37,9 @@ pub enum Content<'a> {
     Discarded,
     /// The volume had lost its body. An earlier backup may have it.
     Lost,
-    /// It was overwritten during the snapshot, and its old value could not be read. The next increment has the new one.
+    /// It was overwritten during the snapshot, and its old value could not be read. An earlier backup may have one.
     Missing,
-    /// `wait_erased` wiped its value during the snapshot.
+    /// `wait_erased` wiped its value during the snapshot. It hides every earlier copy.
     Erased,
 }
 
@@ -52,6 +52,11 @@ impl std::fmt::Debug for Content<'_> {
 }
 
 impl Content<'_> {
+    /// Returns whether it leaves the sector's state to an earlier backup.
+    pub(crate) fn is_unknown(self) -> bool {
+        matches!(self, Self::Lost | Self::Missing)
+    }
+
     fn get_kind(self) -> u8 {
         match self {
             Self::Unwritten => 0,

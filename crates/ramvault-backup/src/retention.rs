@@ -1,44 +1,92 @@
-//! Deletes old backups.
+//! Deletes the old backups that verified, newer ones cover.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
-use std::ops::RangeInclusive;
-use std::sync::Arc;
 
+use crate::fallback::FallbackQueue;
 use crate::staging::delete_entry;
-use crate::{Backup, BackupError, BackupName, Catalog};
+use crate::{Backup, BackupError, BackupName, Catalog, Chain};
 
-impl Catalog {
-    /// Deletes what precedes the newest `kept_full_count` intact full backups, except the backups that may have the body
-    /// of a sector that is still lost. It deletes nothing unless the newest chain is intact.
-    ///
-    /// It verifies every manifest again, so that it trusts no earlier look at the directory.
-    pub fn delete_old_backups(mut self, kept_full_count: NonZeroUsize) -> Result<(), BackupError> {
-        self.discard_verifications()?;
-        self.load_chain()?;
-        let names = self.list_names();
-        let fulls = names.iter().filter(|name| name.is_full).filter_map(|&name| self.load_backup(name).ok());
-        let fulls = Vec::from_iter(fulls);
-        let Some(oldest_kept) = fulls.iter().rev().nth(kept_full_count.get() - 1) else { return Ok(()) };
-        let pinned_ranges = list_pinned_ranges(&fulls);
-        // Newest first, so that an interrupted run leaves chains that are restorable.
-        (names.iter().rev())
-            .filter(|&&name| name < oldest_kept.manifest.get_name())
-            .filter(|name| !pinned_ranges.iter().any(|range| range.contains(name)))
-            .try_for_each(|name| delete_entry(&self.directory, &name.to_string()))
+/// What one run of the retention has yet to rule out.
+struct Candidates {
+    names: BTreeSet<BackupName>,
+    /// The first error that has kept backups.
+    error: Option<BackupError>,
+}
+
+impl Candidates {
+    /// Keeps `chain`, which ends with `last_name`. Unless it is intact, it also keeps every earlier backup.
+    fn keep_chain(&mut self, last_name: BackupName, chain: Result<Chain, BackupError>) -> Option<Chain> {
+        let result = chain.and_then(|chain| {
+            let first_name = chain.get_full().manifest.get_name();
+            self.names.retain(|name| !(first_name..=last_name).contains(name));
+            if self.names.range(..first_name).next().is_some() {
+                chain.verify_digests()?;
+            }
+            Ok(chain)
+        });
+        result.map_err(|error| self.keep_backups_until(last_name, error)).ok()
+    }
+
+    fn keep_backups_until(&mut self, last_name: BackupName, error: BackupError) {
+        self.names.retain(|&name| name > last_name);
+        self.error.get_or_insert(error);
     }
 }
 
-/// Returns the backups between each two full ones between which a sector was lost that the newest still has as lost.
-fn list_pinned_ranges(fulls: &[Arc<Backup>]) -> Vec<RangeInclusive<BackupName>> {
-    let Some(newest) = fulls.last() else { return Vec::new() };
-    let get_pinned_range = |[earlier, later]: &[Arc<Backup>; 2]| {
-        let (earlier, later) = (&earlier.manifest, &later.manifest);
-        let still_lost = &later.lost_sectors & &newest.manifest.lost_sectors;
-        // A sector that both have as lost may have been written in between, and lost again.
-        let has_new_loss = !still_lost.is_subset(&earlier.lost_sectors)
-            || (!still_lost.is_empty() && later.newest_lost_version >= earlier.version);
-        // The next increment can have a write that precedes the later snapshot, but not its loss.
-        has_new_loss.then(|| earlier.get_name()..=BackupName { sequence: later.sequence + 1, is_full: false })
-    };
-    fulls.array_windows().filter_map(get_pinned_range).collect()
+impl Catalog {
+    /// Deletes what precedes the newest `kept_full_count` intact full backups, except:
+    ///
+    /// - the chains that may have the last state of a sector which a kept full backup has as lost or missing;
+    /// - the newest chain of each recipient;
+    /// - everything up to such a chain that is damaged, or up to a chain that cannot be read. It then returns the error.
+    ///
+    /// It deletes nothing unless every byte of the newest chain is intact, and trusts no earlier look at the directory.
+    pub fn delete_old_backups(mut self, kept_full_count: NonZeroUsize) -> Result<(), BackupError> {
+        self.discard_verifications()?;
+        let chain = self.load_chain()?;
+        self.check_older_backups(&chain)?;
+        chain.verify_digests()?;
+        let Candidates { names, error } = self.select_deletions(&chain, kept_full_count);
+        // Newest first, so that an interrupted run leaves chains that are restorable.
+        names.iter().rev().try_for_each(|name| delete_entry(&self.directory, &name.to_string()))?;
+        error.map_or(Ok(()), Err)
+    }
+
+    fn select_deletions(&mut self, newest_chain: &Chain, kept_full_count: NonZeroUsize) -> Candidates {
+        let names = self.list_names();
+        // Each is a full backup's result, and the last name before the next one. The newest comes first.
+        let chain_names = names.chunk_by(|_, next| !next.is_full).rev().filter(|names| names[0].is_full);
+        let fulls =
+            Vec::from_iter(chain_names.map(|names| (self.load_backup(names[0]), names[names.len() - 1])));
+        let kept_fulls = fulls.iter().filter_map(|(full, _)| full.as_ref().ok()).take(kept_full_count.get());
+        let kept_fulls = Vec::from_iter(kept_fulls.cloned());
+        let oldest_kept_name = kept_fulls.get(kept_full_count.get() - 1).map(|full| full.manifest.get_name());
+        let names = names.iter().copied().filter(|&name| Some(name) < oldest_kept_name).collect();
+        let (mut candidates, mut queue) = (Candidates { names, error: None }, FallbackQueue::default());
+
+        let mut push_all_fallbacks = |catalog: &mut Self, full: &Backup| {
+            queue.push_fallbacks(catalog, full, &full.manifest.list_unknown_sectors());
+        };
+        kept_fulls.iter().for_each(|full| push_all_fallbacks(self, full));
+        let mut covered_recipients = BTreeSet::from_iter(newest_chain.get_full().manifest.recipients.clone());
+        for (full, last_name) in fulls {
+            match full {
+                Ok(full) if full.manifest.recipients.iter().any(|key| !covered_recipients.contains(key)) => {
+                    covered_recipients.extend(full.manifest.recipients.clone());
+                    candidates.keep_chain(last_name, self.load_chain_until(last_name));
+                    push_all_fallbacks(self, &full);
+                }
+                // Its recipients are unknown.
+                Err(error @ BackupError::Io { .. }) => candidates.keep_backups_until(last_name, error),
+                _ => {}
+            }
+        }
+        while let Some(fallback) = queue.pop_newest() {
+            if let Some(chain) = candidates.keep_chain(fallback.name, self.load_fallback_chain(&fallback)) {
+                queue.push_fallbacks(self, chain.get_full(), &fallback.sectors);
+            }
+        }
+        candidates
+    }
 }

@@ -14,7 +14,7 @@ use crate::catalog::MANIFEST_NAME;
 use crate::manifest::get_unix_time_ms;
 use crate::part::{PART_BYTES, get_part_name, write_part};
 use crate::staging::{create_staging_directory, publish_directory};
-use crate::{AsRecord, Backup, BackupError, Catalog, Content, Manifest, PartSummary, Recipients};
+use crate::{AsRecord, Backup, BackupError, Catalog, Content, Coverage, Manifest, PartSummary, Recipients};
 
 /// Where a new backup joins the catalog.
 #[derive(Clone, Copy)]
@@ -29,7 +29,7 @@ pub enum Position<'a> {
 
 /// A backup that has its snapshot, but no files yet.
 pub struct BackupWriter {
-    directory: std::path::PathBuf,
+    catalog: Catalog,
     manifest: Manifest,
     key: ManifestSigningKey,
     recipients: Recipients,
@@ -55,6 +55,15 @@ impl BackupWriter {
             }
             Position::FullAfter(parent) => (parent.manifest.sequence, None, Some(parent.get_link())),
         };
+        let mut catalog = catalog.clone();
+        let absent_sectors = match position {
+            Position::NewChain => Default::default(),
+            Position::IncrementOf(_) => list_unknown_sectors_of_newest_full(&mut catalog),
+            Position::FullAfter(parent) => {
+                catalog.add_name(parent.manifest.get_name());
+                Default::default()
+            }
+        };
         let manifest = Manifest {
             capacity,
             sequence,
@@ -68,9 +77,10 @@ impl BackupWriter {
             newest_lost_version: Version::UNWRITTEN,
             unread_sectors: Default::default(),
             parts: Vec::new(),
+            coverage: Some(Coverage { absent_sectors, fallbacks: Vec::new() }),
         };
-        let (directory, key, recipients) = (catalog.directory.clone(), key.clone(), recipients.clone());
-        Self { directory, manifest, key, recipients, thread_count: 1, part_bytes: PART_BYTES }
+        let (key, recipients) = (key.clone(), recipients.clone());
+        Self { catalog, manifest, key, recipients, thread_count: 1, part_bytes: PART_BYTES }
     }
 
     /// Writes `records`, at most one per sector, then the manifest, and publishes the backup. An error leaves nothing.
@@ -78,15 +88,28 @@ impl BackupWriter {
         mut self,
         records: impl Iterator<Item = Result<R, BackupError>>,
     ) -> Result<Backup, BackupError> {
-        let staging = create_staging_directory(&self.directory, self.manifest.version.epoch)?;
+        let staging = create_staging_directory(&self.catalog.directory, self.manifest.version.epoch)?;
         self.manifest.parts = self.write_parts(staging.path(), records)?;
+        self.finish_coverage();
         let (bytes, manifest_path) = (self.manifest.encode(&self.key), staging.path().join(MANIFEST_NAME));
         File::create_new(&manifest_path)
             .and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()))
             .map_err(BackupError::from_io(&manifest_path))?;
-        let path = self.directory.join(self.manifest.get_name().to_string());
+        let path = self.catalog.directory.join(self.manifest.get_name().to_string());
         publish_directory(staging, &path)?;
         Ok(Backup { path, manifest: self.manifest, manifest_digest: ramvault_codec::compute_digest(&bytes) })
+    }
+
+    fn finish_coverage(&mut self) {
+        let name = self.manifest.get_name();
+        let coverage = self.manifest.coverage.get_or_insert_default();
+        coverage.absent_sectors.optimize();
+        let previous_name = self.catalog.iter_names_before(name).next_back();
+        if let Some(previous_name) =
+            previous_name.filter(|_| name.is_full && !coverage.absent_sectors.is_empty())
+        {
+            coverage.fallbacks = self.catalog.create_fallbacks(previous_name, &coverage.absent_sectors);
+        }
     }
 
     fn write_parts<R: AsRecord + Send>(
@@ -127,6 +150,13 @@ impl BackupWriter {
     }
 }
 
+/// An increment may assert of any sector that it has no state. These are the ones that later full backups ask about.
+fn list_unknown_sectors_of_newest_full(catalog: &mut Catalog) -> roaring::RoaringBitmap {
+    let name = catalog.list_names().into_iter().rfind(|name| name.is_full);
+    let full = name.and_then(|name| catalog.load_backup(name).ok());
+    full.map(|full| full.manifest.list_unknown_sectors()).unwrap_or_default()
+}
+
 /// Takes the records of one part, and accounts for them in `manifest`.
 fn collect_part<R: AsRecord>(
     records: &mut impl Iterator<Item = Result<R, BackupError>>,
@@ -147,6 +177,12 @@ fn collect_part<R: AsRecord>(
         }
         if matches!(record.content, Content::Missing | Content::Erased) {
             manifest.unread_sectors.insert(record.sector);
+        }
+        let absent_sectors = &mut manifest.coverage.get_or_insert_default().absent_sectors;
+        if !record.content.is_unknown() {
+            absent_sectors.remove(record.sector);
+        } else if manifest.since.is_none() {
+            absent_sectors.insert(record.sector);
         }
         manifest.counts.add_record(&record);
         collected_bytes += record.get_encoded_bytes();

@@ -32,7 +32,7 @@ fn create_expected_state() -> State {
         create_write(1, 10),
         create_record(2, 11, Content::Discarded),
         create_write(3, 1),
-        create_record(4, 0, Content::Missing),
+        create_write(4, 1),
         create_record(5, 0, Content::Erased),
         create_record(6, 2, Content::Lost),
         Record { is_unverified: true, ..create_write(7, 3) },
@@ -41,16 +41,15 @@ fn create_expected_state() -> State {
 }
 
 #[test]
-fn the_newest_record_hides_earlier_ones_unless_it_is_lost() {
+fn the_newest_record_hides_earlier_ones_unless_it_is_lost_or_missing() {
     let store = Store::new();
     write_every_state(&store);
     assert_eq!(store.read_state().unwrap(), create_expected_state());
 }
 
-/// Never regenerate the fixture: backups outlive releases. Its identity protects nothing else.
-#[test]
-fn a_backup_of_format_1_is_read() {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1");
+/// Never regenerate a fixture: backups outlive releases. Its identity protects nothing else.
+fn assert_fixture_is_read(name: &str) {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name);
     let identities = Identities::load(&[directory.join("identity")]).unwrap();
     let key = ManifestSigningKey::from_seed([1; 32], [2; 32]);
     let reader =
@@ -59,6 +58,11 @@ fn a_backup_of_format_1_is_read() {
     for backup in reader.get_chain().list_backups() {
         assert_eq!(backup.manifest.encode(&key), fs::read(backup.path.join("manifest")).unwrap());
     }
+}
+
+#[test]
+fn a_backup_of_format_1_is_read() {
+    assert_fixture_is_read("format-1");
 }
 
 #[test]

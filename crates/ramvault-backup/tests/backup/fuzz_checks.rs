@@ -7,7 +7,7 @@ mod check;
 
 use std::collections::BTreeSet;
 
-use ramvault_backup::{Content, Position};
+use ramvault_backup::{Content, Fallback, Position};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -23,14 +23,18 @@ fn no_modified_manifest_or_part_panics_a_parser() {
     manifest.recipients = vec!["age1".into()];
     manifest.parts[0] = ramvault_backup::PartSummary { bytes: 5_000, digest: [7; 32] };
     manifest.unix_time_ms = 1;
-    let originals = [postcard::to_vec(&manifest).unwrap(), records.map(encode_record).concat()];
+    let mut coverage = manifest.coverage.take().unwrap();
+    let sectors = coverage.absent_sectors.clone();
+    coverage.fallbacks.push(Fallback { name: manifest.get_name(), digest: None, sectors });
+    let body = postcard::to_vec(&(manifest, coverage)).unwrap();
+    let originals = [body, records.map(encode_record).concat()];
     let seed_count = std::env::var("RAMVAULT_FUZZ_SEEDS").map_or(5_000, |text| text.parse().unwrap());
     let mut outcomes = BTreeSet::new();
     for seed in 0..seed_count {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut bytes = originals.choose(&mut random).unwrap().clone();
         for _ in 0..random.random_range(1..4) {
-            let start = random.random_range(0..bytes.len().min(100));
+            let start = random.random_range(0..bytes.len().min(200));
             let integer =
                 *[0, 1, 5, 127, 128, 255, u64::from(u32::MAX), u64::MAX].choose(&mut random).unwrap();
             bytes.splice(start..start + random.random_range(0..2), postcard::to_vec(&integer).unwrap());

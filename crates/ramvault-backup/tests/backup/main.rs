@@ -1,6 +1,7 @@
 //! Backups in temporary directories, of made-up records and of volumes inside this process.
 
 mod backup_loop;
+mod fallback;
 mod format;
 mod fuzz_checks;
 mod keys;

@@ -56,8 +56,8 @@ fn an_altered_file_is_refused() {
     assert_eq!(edit_backup_file(FULL, "part-000001.age", |bytes| bytes[5_000] ^= 1), Defect::WrongDigest);
     assert_eq!(edit_backup_file(SECOND, "manifest", |bytes| bytes[60] ^= 1), Defect::WrongSignature);
     assert_eq!(edit_backup_file(SECOND, "manifest", |bytes| bytes[0] ^= 1), Defect::NotAManifest);
-    let defect = edit_backup_file(SECOND, "manifest", |bytes| bytes[16] = 2);
-    assert_eq!(defect, Defect::UnsupportedFormat { expected: 1, actual: 2 });
+    let defect = edit_backup_file(SECOND, "manifest", |bytes| bytes[16] = 3);
+    assert_eq!(defect, Defect::UnsupportedFormat { expected: 2, actual: 3 });
     assert!(matches!(
         edit_backup_file(FULL, "part-000000.age", |bytes| bytes.push(0)),
         Defect::Extended { .. }

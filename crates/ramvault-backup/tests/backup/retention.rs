@@ -1,22 +1,10 @@
 //! Retention deletes only what no restore needs.
 
 use std::fs;
-use std::num::NonZero;
 
-use ramvault_backup::{BackupError, Content, Position, Record};
+use ramvault_backup::{Content, Position};
 
 use crate::support::*;
-
-/// Adds an empty increment, and beside it a full backup of `records` at version `counter`.
-fn add_full(store: &Store, counter: u64, records: &[Record<'_>]) {
-    let chain = store.open_catalog().load_chain().unwrap();
-    let increment = store.write_backup(Position::IncrementOf(chain.get_newest()), counter, &[]);
-    store.write_backup(Position::FullAfter(&increment), counter, records);
-}
-
-fn delete_old_backups(store: &Store, kept_full_count: usize) -> Result<(), BackupError> {
-    store.open_catalog().delete_old_backups(NonZero::new(kept_full_count).unwrap())
-}
 
 fn write_three_fulls() -> Store {
     let store = Store::new();
@@ -59,7 +47,7 @@ fn retention_keeps_the_only_copy_of_a_lost_sector_until_it_is_written() {
         delete_old_backups(&store, 1).unwrap();
         assert_eq!(store.read_state().unwrap(), create_state(&[create_write(1, 1)]));
     }
-    assert_eq!(store.list_entries(), ["3-full", "4-full", "4-incremental", "5-incremental", "7-full"]);
+    assert_eq!(store.list_entries(), ["3-full", "4-incremental", "7-full"]);
     add_full(&store, 80, &[create_write(1, 75)]);
     delete_old_backups(&store, 1).unwrap();
     assert_eq!(store.list_entries(), ["8-full"]);
@@ -73,4 +61,46 @@ fn retention_keeps_the_copy_of_a_sector_that_was_lost_again() {
     add_full(&store, 30, &[create_record(1, 15, Content::Lost)]);
     delete_old_backups(&store, 1).unwrap();
     assert_eq!(store.read_state().unwrap(), create_state(&[create_write(1, 15)]));
+}
+
+#[test]
+fn retention_deletes_nothing_beside_an_altered_part_of_the_newest_chain() {
+    let store = write_three_fulls();
+    edit_file(&store.get_path("0000000003-full/part-000000.age"), |bytes| bytes[900] ^= 1);
+    let result = delete_old_backups(&store, 1);
+    assert_eq!(store.list_entries().len(), 5);
+    assert!(result.unwrap_err().to_string().contains("SHA-256"));
+}
+
+#[test]
+fn retention_keeps_what_precedes_an_altered_copy_of_a_lost_sector() {
+    let store = write_three_fulls();
+    add_full(&store, 40, &[create_record(1, 1, Content::Lost)]);
+    edit_file(&store.get_path("0000000003-full/part-000000.age"), |bytes| bytes[900] ^= 1);
+    let result = delete_old_backups(&store, 1);
+    assert_eq!(store.list_entries().len(), 7);
+    result.unwrap_err();
+}
+
+#[test]
+fn retention_keeps_the_newest_chain_of_each_recipient() {
+    let mut store = write_three_fulls();
+    store.recipients = Store::new().recipients;
+    store.write_backup(Position::NewChain, 40, &[create_write(1, 1)]);
+    [50, 60].into_iter().for_each(|counter| add_full(&store, counter, &[create_write(1, 1)]));
+    delete_old_backups(&store, 1).unwrap();
+    assert_eq!(store.list_entries(), ["3-full", "6-full"]);
+    assert_eq!(
+        read_state(&store.open_reader(Some(3)).unwrap()).unwrap(),
+        create_state(&[create_write(1, 1)])
+    );
+}
+
+#[test]
+fn retention_keeps_a_later_version_with_a_lower_number() {
+    let store = write_three_fulls();
+    store.write_backup(Position::NewChain, 5, &[]);
+    let result = delete_old_backups(&store, 1);
+    assert_eq!(store.list_entries().len(), 6);
+    result.unwrap_err();
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use ramvault::{ManifestSigningKey, SECTOR_BYTES, Version};
@@ -97,6 +98,17 @@ impl Store {
     pub fn read_state(&self) -> Result<State, BackupError> {
         read_state(&self.open_reader(None)?)
     }
+}
+
+/// Adds an empty increment, and beside it a full backup of `records` at version `counter`.
+pub fn add_full(store: &Store, counter: u64, records: &[Record<'_>]) {
+    let chain = store.open_catalog().load_chain().unwrap();
+    let increment = store.write_backup(Position::IncrementOf(chain.get_newest()), counter, &[]);
+    store.write_backup(Position::FullAfter(&increment), counter, records);
+}
+
+pub fn delete_old_backups(store: &Store, kept_full_count: usize) -> Result<(), BackupError> {
+    store.open_catalog().delete_old_backups(NonZero::new(kept_full_count).unwrap())
 }
 
 /// The encoding of each sector's record.

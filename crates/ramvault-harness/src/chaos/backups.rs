@@ -138,6 +138,8 @@ pub(super) fn read_state(
         };
         state[record.sector as usize] = content.map(|content| Snapshot { version: record.version, content });
     })? {}
+    // These have the state of an earlier snapshot.
+    stream.get_missing_sectors().iter().for_each(|sector| state[sector as usize] = None);
     for (index, group) in state.chunks(ACCOUNT_GROUP_SIZE as usize).enumerate() {
         let sum: Option<i64> = group.iter().map(|value| Some((*value)?.content.get_wallet().balance)).sum();
         ensure!(

@@ -1,0 +1,169 @@
+//! Decides the state of each sector from the newest backup that has one.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+
+use ramvault::Version;
+use roaring::RoaringBitmap;
+
+use crate::fallback::FallbackQueue;
+use crate::reader::PartResults;
+use crate::{Backup, BackupError, BackupReader, Catalog, Content, Fallback, Part, Record};
+
+/// The newest backed-up state of each sector, once. A sector that it omits is unwritten in that state.
+///
+/// Only an erased sector hides its copies in earlier backups. For a lost or missing one, the stream gives the newest
+/// earlier state, with that state's version. The sector stays lost or missing if there is none, or if that state has no
+/// body and a later write is known. The stream fails if a backup that may have a newer state cannot be read.
+pub struct SectorStream<'a> {
+    reader: &'a BackupReader,
+    catalog: Catalog,
+    /// `None` once every sector is given.
+    search: Option<Search>,
+    queue: FallbackQueue,
+    /// The sectors that the newest chain has a record of.
+    seen_sectors: RoaringBitmap,
+    /// Each is a lost or missing record, with the highest version that any such record of the sector has.
+    undecided_records: BTreeMap<u32, Record<'static>>,
+    missing_sectors: RoaringBitmap,
+    part_count: u64,
+}
+
+/// The read of one chain, newest backup first.
+struct Search {
+    parts: PartResults<Part>,
+    oldest_backup: Arc<Backup>,
+    /// The sectors that it looks for. `None` in the newest chain, which decides all.
+    sectors: Option<RoaringBitmap>,
+    /// Whether it has skipped a backup or a part, so that the absence of a record proves nothing.
+    has_gap: bool,
+}
+
+impl<'a> SectorStream<'a> {
+    pub(crate) fn start(reader: &'a BackupReader) -> Result<Self, BackupError> {
+        let chain = reader.get_chain();
+        let parts = reader.decrypt_parts(chain.list_backups().iter().rev())?;
+        let search =
+            Search { parts, oldest_backup: Arc::clone(chain.get_full()), sectors: None, has_gap: false };
+        Ok(Self {
+            reader,
+            catalog: reader.catalog.clone(),
+            search: Some(search),
+            queue: FallbackQueue::default(),
+            seen_sectors: RoaringBitmap::new(),
+            undecided_records: BTreeMap::new(),
+            missing_sectors: RoaringBitmap::new(),
+            part_count: 0,
+        })
+    }
+
+    /// Calls `visit` for each sector that the next part decides. Returns false once every sector has been given.
+    pub fn read_part(&mut self, visit: impl FnMut(Record<'_>)) -> Result<bool, BackupError> {
+        let Some(search) = &mut self.search else { return Ok(false) };
+        let is_finished = search.sectors.as_ref().is_some_and(RoaringBitmap::is_empty);
+        match (if is_finished { None } else { search.parts.next() }, &search.sectors) {
+            (Some(Ok(part)), sectors) => {
+                self.part_count += u64::from(sectors.is_none());
+                part.iter_records().filter_map(|record| self.decide_sector(record)).for_each(visit);
+            }
+            (Some(Err(error)), None) => return Err(error),
+            (Some(Err(_)), Some(_)) if self.reader.are_older_copies_allowed => search.has_gap = true,
+            (Some(Err(error)), Some(sectors)) => return Err(create_fallback_error(sectors, error)),
+            (None, _) => {
+                let search = self.search.take().expect("a search is open");
+                self.finish_search(search);
+                self.search = self.start_next_search()?;
+                if self.search.is_none() {
+                    mem::take(&mut self.undecided_records).into_values().for_each(visit);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the sector's state, if `record`, which is older than all before it, decides that.
+    fn decide_sector<'r>(&mut self, record: Record<'r>) -> Option<Record<'r>> {
+        let (sector, searched_sectors) = (record.sector, &mut self.search.as_mut()?.sectors);
+        match searched_sectors {
+            None if self.seen_sectors.insert(sector) => {
+                let content = match record.content {
+                    Content::Lost => Content::Lost,
+                    Content::Missing => Content::Missing,
+                    _ => return Some(record),
+                };
+                self.missing_sectors.extend((content == Content::Missing).then_some(sector));
+                let Record { version, is_unverified, .. } = record;
+                self.undecided_records.insert(sector, Record { sector, version, content, is_unverified });
+                return None;
+            }
+            Some(sectors) if !sectors.contains(sector) => return None,
+            _ => {}
+        }
+        if record.content.is_unknown() {
+            let undecided = self.undecided_records.get_mut(&sector)?;
+            if record.version > undecided.version {
+                (undecided.version, undecided.content) = (record.version, Content::Lost);
+            }
+            return None;
+        }
+        searched_sectors.as_mut().map(|sectors| sectors.remove(sector));
+        let undecided = self.undecided_records.remove(&sector)?;
+        Some(match record.content {
+            Content::Written(_) => record,
+            Content::Discarded | Content::Unwritten if record.version >= undecided.version => record,
+            // Any earlier body was deleted, and must not come back.
+            _ => undecided,
+        })
+    }
+
+    /// Queues the search's undecided sectors for earlier chains, except those that its full backup proves unwritten.
+    fn finish_search(&mut self, Search { oldest_backup, sectors, has_gap, .. }: Search) {
+        let sectors = sectors.unwrap_or_else(|| self.undecided_records.keys().copied().collect());
+        if has_gap {
+            let name = self.catalog.iter_names_before(oldest_backup.manifest.get_name()).next_back();
+            return name.into_iter().for_each(|name| {
+                self.queue.push_fallback(Fallback { name, digest: None, sectors: sectors.clone() })
+            });
+        }
+        for sector in &sectors - oldest_backup.manifest.list_unknown_sectors() {
+            if self.undecided_records.get(&sector).is_some_and(|record| record.version == Version::UNWRITTEN)
+            {
+                self.undecided_records.remove(&sector);
+            }
+        }
+        self.queue.push_fallbacks(&mut self.catalog, &oldest_backup, &sectors);
+    }
+
+    fn start_next_search(&mut self) -> Result<Option<Search>, BackupError> {
+        while let Some(fallback) = self.queue.pop_newest() {
+            let (backups, has_gap) = match self.catalog.load_fallback_chain(&fallback) {
+                Ok(chain) => (chain.list_backups().to_vec(), false),
+                Err(_) if self.reader.are_older_copies_allowed => {
+                    let names = self.catalog.list_names().into_iter().filter(|&name| name <= fallback.name);
+                    (names.filter_map(|name| self.catalog.load_backup(name).ok()).collect(), true)
+                }
+                Err(error) => return Err(create_fallback_error(&fallback.sectors, error)),
+            };
+            if let Some(oldest_backup) = backups.first().cloned() {
+                let parts = self.reader.decrypt_parts(backups.iter().rev())?;
+                return Ok(Some(Search { parts, oldest_backup, sectors: Some(fallback.sectors), has_gap }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the number of the newest chain's parts that it has read.
+    pub fn get_part_count(&self) -> u64 {
+        self.part_count
+    }
+
+    /// Returns the sectors read so far that the newest snapshot has as missing. Their states are from earlier snapshots.
+    pub fn get_missing_sectors(&self) -> &RoaringBitmap {
+        &self.missing_sectors
+    }
+}
+
+fn create_fallback_error(sectors: &RoaringBitmap, cause: BackupError) -> BackupError {
+    BackupError::BrokenFallback { sector_count: sectors.len(), cause: Box::new(cause) }
+}
