@@ -43,7 +43,9 @@ pub struct Scan {
 impl Volume {
     /// Takes a snapshot that has every write acknowledged before the call, and each batch wholly or not at all.
     ///
-    /// Like a read, it succeeds only if no successor had attached. At most [`MAX_SNAPSHOTS`](crate::MAX_SNAPSHOTS) can
+    /// It waits for every open write, and like a read succeeds only if no successor had attached.
+    ///
+    /// At most [`MAX_SNAPSHOTS`](crate::MAX_SNAPSHOTS) can
     /// be open. A snapshot keeps the old value of each sector that is written before its scan has returned it, and
     /// fails with [`Error::Overloaded`] beyond [`Options::max_snapshot_sectors`](crate::Options::max_snapshot_sectors).
     ///
@@ -69,6 +71,18 @@ impl Volume {
     /// # Ok::<(), ramvault::Error>(()) }).unwrap();
     /// ```
     pub async fn snapshot(&self) -> Result<Snapshot, Error> {
+        self.start_snapshot(SnapshotCommand::Start).await
+    }
+
+    /// Like [`snapshot`](Self::snapshot), but neither it nor its scan waits for a home that is reported unavailable.
+    ///
+    /// That home's sectors can be [`Missing`](volume::ScanValue::Missing) although their versions stay below this
+    /// snapshot's. So pass them to the next [`scan_changes`](Snapshot::scan_changes): `list_changed_sectors` omits them.
+    pub async fn snapshot_partial(&self) -> Result<Snapshot, Error> {
+        self.start_snapshot(SnapshotCommand::StartPartial).await
+    }
+
+    async fn start_snapshot(&self, command: SnapshotCommand) -> Result<Snapshot, Error> {
         let attachment = self.get_current().get_attachment();
         // It exists before its start, so that dropping this future releases it.
         let mut snapshot = Snapshot {
@@ -78,7 +92,7 @@ impl Volume {
             volume_id: attachment.description.id,
             capacity: attachment.description.layout.capacity(),
         };
-        let outcome = snapshot.submit(SnapshotCommand::Start).await?;
+        let outcome = snapshot.submit(command).await?;
         let Outcome::Snapshot(version) = outcome else { unreachable!("a snapshot started as {outcome:?}") };
         snapshot.version = version;
         Ok(snapshot)
@@ -130,7 +144,8 @@ impl Snapshot {
         Scan { snapshot: self, selection: None, selection_error: None, open_read: None }
     }
 
-    /// Returns the sectors whose version is at least `since` or unknown, and `extra_sectors`.
+    /// Returns the sectors whose version is at least `since` or unknown, those that this signer has restored since,
+    /// and `extra_sectors`.
     ///
     /// `since` is the version of an earlier snapshot. Pass the sectors that its scan did not return as
     /// [`Stored`](volume::ScanValue::Stored) in `extra_sectors`, because their version can stay below `since`.

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::VolumeState;
 use super::bulk_window::BulkWindow;
 use super::read_token::ReadResult;
+use super::{SnapshotId, VolumeState};
 use crate::{ArrayCommand, Cap, SectorIndex, Timestamp};
 
 /// An older batch leaves the window, because its array may be silent.
@@ -17,7 +17,7 @@ const MAX_ARRAY_BATCH_COUNT: usize = 8;
 pub(super) enum BulkPurpose {
     Lines,
     Preload,
-    Snapshot(super::SnapshotId),
+    Snapshot(SnapshotId),
 }
 
 struct OpenBatch {
@@ -55,15 +55,34 @@ impl BulkReads {
 impl<C> VolumeState<C> {
     /// Returns the most sectors of a batch that may start now, or `None` if none may.
     pub(super) fn get_bulk_batch_length(&self) -> Option<usize> {
-        let BulkReads { batches, window, .. } = &self.bulk_reads;
-        let recent_batches = batches
-            .iter()
-            .rev()
-            .take_while(|batch| self.now < batch.start_time.saturating_add(MAX_BATCH_AGE));
+        let window = &self.bulk_reads.window;
         let sector_count =
-            recent_batches.map(|batch| batch.length).sum::<usize>() + window.get_batch_length();
+            self.iter_recent_batches().map(|batch| batch.length).sum::<usize>() + window.get_batch_length();
         (!Cap::PreloadSectors.mark_if(sector_count > window.get_sector_count()) && !self.has_write_backlog())
             .then(|| window.get_batch_length())
+    }
+
+    fn iter_recent_batches(&self) -> impl Iterator<Item = &OpenBatch> {
+        let batches = self.bulk_reads.batches.iter().rev();
+        batches.take_while(|batch| self.now < batch.start_time.saturating_add(MAX_BATCH_AGE))
+    }
+
+    /// Like `get_bulk_batch_length`, for the scan of snapshot `id`. It may always have one batch open, because backups
+    /// must finish beside any load.
+    pub(super) fn get_scan_batch_length(
+        &self,
+        id: SnapshotId,
+        array: usize,
+        array_count: usize,
+    ) -> Option<usize> {
+        let purpose = BulkPurpose::Snapshot(id);
+        let is_starved = self.can_answer_reads(array)
+            && !self.iter_recent_batches().any(|batch| batch.purpose == purpose)
+            && !self.bulk_reads.batches.iter().any(|batch| (batch.array, batch.purpose) == (array, purpose));
+        match is_starved {
+            true => Some(self.bulk_reads.window.get_batch_length()),
+            false => self.get_bulk_batch_length().filter(|_| self.can_start_bulk_read(array, array_count)),
+        }
     }
 
     pub(super) fn can_answer_reads(&self, array: usize) -> bool {

@@ -1,18 +1,21 @@
-//! Which sectors this attachment has written between its snapshots, so that an incremental scan visits no others.
+//! Which sectors this attachment has changed, so that a migration or an incremental scan visits no others.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::location_set::LocationSet;
-use super::{HomeLocation, VolumeLayout, VolumeVersion};
+use super::sectors::EntryKey;
+use super::{HomeLocation, VolumeLayout, VolumeState, VolumeVersion};
 
 /// Beyond this, the oldest two intervals merge. Each takes one bit per sector.
 const MAX_INTERVAL_COUNT: usize = 8;
 
-/// Empty until the first snapshot.
 #[derive(Default)]
 pub(super) struct ChangeLog {
-    /// Ascending. Each has the sectors that were written from its version on, and before the next interval's.
+    /// Ascending. Each has the sectors that were written from its version on, and before the next interval's. Empty
+    /// until the first snapshot.
     intervals: VecDeque<(VolumeVersion, LocationSet)>,
+    /// Ascending. The sectors that were stored under an earlier version, each with the version of that moment.
+    restores: Vec<(VolumeVersion, u32)>,
 }
 
 impl ChangeLog {
@@ -28,8 +31,13 @@ impl ChangeLog {
         self.intervals.push_back((next_version, LocationSet::new_empty(layout)));
     }
 
-    /// Call when a write is sent, because one that times out can still commit.
-    pub fn record_write(&mut self, location: HomeLocation) {
+    /// Returns the sectors that were restored from `since` on, whose own versions are older.
+    pub fn iter_restored_sectors(&self, since: VolumeVersion) -> impl Iterator<Item = u32> {
+        let first_index = self.restores.partition_point(|&(version, _)| version < since);
+        self.restores[first_index..].iter().map(|&(_, sector)| sector)
+    }
+
+    fn record_write(&mut self, location: HomeLocation) {
         if let Some((_, locations)) = self.intervals.back_mut() {
             locations.insert(location);
         }
@@ -43,5 +51,29 @@ impl ChangeLog {
             changes.add_all(locations);
         }
         Some(changes)
+    }
+}
+
+impl<C> VolumeState<C> {
+    /// Call when anything is sent that changes what a read of `key` returns, because it can commit after a timeout.
+    pub(super) fn record_change(&mut self, key: EntryKey) {
+        if let Some(export) = &mut self.export {
+            export.record_write(self.sectors[key].sector);
+        }
+        self.snapshots.changes.record_write(self.sectors[key].location);
+    }
+
+    /// Like `record_change`, for a lost sector that gets its value back. It uses up a version, so that the snapshots
+    /// before and after it differ.
+    pub(super) fn record_restore(&mut self, key: EntryKey) {
+        self.record_change(key);
+        let restores = &mut self.snapshots.changes.restores;
+        if restores.len() as u64 >= 2 * self.layout.capacity() {
+            let last_versions =
+                BTreeMap::from_iter(restores.iter().map(|&(version, sector)| (sector, version)));
+            restores.retain(|(version, sector)| last_versions[sector] == *version);
+        }
+        restores.push((self.next_version, self.sectors[key].sector));
+        self.next_version.counter += 1;
     }
 }

@@ -7,12 +7,16 @@ use std::time::Duration;
 
 use super::sectors::EntryKey;
 use super::{OperationId, VolumeError, VolumeState};
+use crate::Timestamp;
 
 /// A home is silent after 1 / this of `operation_timeout` without an answer, which a seal or a reconnection is not.
 pub(super) const SILENCE_DIVISOR: u32 = 5;
 const SCANS_PER_TIMEOUT: u32 = 20;
 /// During a long pause, at most 1 / this of `max_open_operations` are admitted between two scans.
 const ADMISSION_DIVISOR: usize = 8;
+
+/// A scan visits each locked sector, which takes about a quarter of this. The next scan waits this long for each.
+const INTERVAL_PER_SECTOR: Duration = Duration::from_micros(2);
 
 /// One bit for each of the homes of one pass.
 type HomeMask = u64;
@@ -21,6 +25,15 @@ impl<C> VolumeState<C> {
     pub(super) fn schedule_lock_scan(&mut self) {
         self.lock_scan_time
             .get_or_insert(self.now.saturating_add(self.config.operation_timeout / SCANS_PER_TIMEOUT));
+    }
+
+    /// Advances the clock between two of the driver's reads of its sockets. A scan that this makes due waits for the
+    /// next read, because a home whose answers are unread only looks silent.
+    pub(super) fn advance_clock_without_lock_scan(&mut self, now: Timestamp) {
+        if let Some(time) = self.lock_scan_time.as_mut().filter(|time| **time > self.now) {
+            *time = (*time).max(now.saturating_add(Duration::from_nanos(1)));
+        }
+        self.advance_clock(now);
     }
 
     /// Call for a new operation. It does not wait for the next scan if its predecessor's array is already reported.
@@ -90,6 +103,12 @@ impl<C> VolumeState<C> {
         }
         if self.scheduler.get_open_count() > 0 {
             self.schedule_lock_scan();
+        }
+        if !silent_homes.is_empty() {
+            let sector_count =
+                self.scheduler.iter().map(|(_, operation)| operation.targets.len() as u32).sum();
+            let min_time = self.now.saturating_add(INTERVAL_PER_SECTOR * sector_count);
+            self.lock_scan_time = self.lock_scan_time.map(|time| time.max(min_time));
         }
     }
 

@@ -178,6 +178,7 @@ impl<C> VolumeState<C> {
         self.set_loaded_value(key, value);
         self.corrupt_sectors.remove(SectorIndex(self.sectors[key].sector));
         let position = self.get_next_position(array);
+        self.record_restore(key);
         self.rewrite_sector(array, key);
         self.wait_for_commit(position, read.id);
         CopyOutcome::Restored

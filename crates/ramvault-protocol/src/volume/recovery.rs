@@ -25,7 +25,7 @@ pub(super) struct Recovery {
 
 impl<C> VolumeState<C> {
     /// Whether `array` is reported unavailable, or is a home that has missed `attach_timeout`.
-    fn needs_recovery(&self, array: usize) -> bool {
+    pub(super) fn needs_recovery(&self, array: usize) -> bool {
         let state = &self.arrays[array];
         let is_serving = matches!(self.status, VolumeStatus::Serving { .. });
         state.is_refusing || (is_serving && !state.is_attached && self.now >= self.attach.deadline)

@@ -29,6 +29,9 @@ pub type SnapshotId = u64;
 pub enum SnapshotCommand {
     /// Completes with `Outcome::Snapshot` once every earlier write has committed and the ownership is confirmed.
     Start,
+    /// Like `Start`, but a home that is reported unavailable delays nothing, and its sectors can be `Missing`. Their
+    /// versions may be below the snapshot's, so the caller must pass them to its next `SelectChanges`.
+    StartPartial,
     /// Restricts the scan to the sectors whose version is at least `since`, and `extra_sectors`. It must precede the
     /// first `ReadBatch`. Completes with `Outcome::Unchanged`.
     SelectChanges { since: VolumeVersion, extra_sectors: Vec<u64> },
@@ -54,7 +57,7 @@ pub enum ScanValue<V = SectorValue> {
     Stored(V),
     /// The volume has lost the sector. It has the version of the lost write, if that is known.
     Lost(Option<VolumeVersion>),
-    /// The sector's home did not answer, and a write has replaced the value or may still do so.
+    /// The sector's home did not answer. Unless the snapshot is partial, a write has replaced the value since.
     Missing,
     /// `wait_erased` has wiped the value.
     Erased,
@@ -101,6 +104,7 @@ pub(super) enum Phase {
 pub(super) struct Snapshot<C> {
     pub id: SnapshotId,
     pub phase: Phase,
+    pub is_partial: bool,
     pub version: VolumeVersion,
     pub pending: LocationSet,
     /// The values that the caller has yet to get.
@@ -174,7 +178,8 @@ impl<C> Snapshots<C> {
 impl<C> VolumeState<C> {
     pub(super) fn run_snapshot_command(&mut self, id: SnapshotId, command: SnapshotCommand, context: C) {
         let result = match command {
-            SnapshotCommand::Start => self.add_snapshot(id).map(Some),
+            SnapshotCommand::Start => self.add_snapshot(id, false).map(Some),
+            SnapshotCommand::StartPartial => self.add_snapshot(id, true).map(Some),
             SnapshotCommand::ReadBatch => self.find_idle_snapshot(id).map(Some),
             SnapshotCommand::SelectChanges { since, extra_sectors } => {
                 let index = self.find_idle_snapshot(id);
@@ -198,7 +203,7 @@ impl<C> VolumeState<C> {
         self.continue_snapshots();
     }
 
-    fn add_snapshot(&mut self, id: SnapshotId) -> Result<usize, VolumeError> {
+    fn add_snapshot(&mut self, id: SnapshotId, is_partial: bool) -> Result<usize, VolumeError> {
         if let VolumeStatus::Failed(error) = &self.status {
             return Err(error.clone());
         }
@@ -212,6 +217,7 @@ impl<C> VolumeState<C> {
         snapshots.push(Snapshot {
             id,
             phase: Phase::Attaching,
+            is_partial,
             version: VolumeVersion::UNWRITTEN,
             pending: LocationSet::new_full(&self.layout),
             items: VecDeque::new(),
@@ -267,8 +273,8 @@ impl<C> VolumeState<C> {
             vec![WritePosition { array: cache, token: self.arrays[cache].commits.get_last_token() }];
         let mut missing_entries = Vec::new();
         for (home, state) in self.arrays[..cache].iter().enumerate() {
-            // Waiting for such a home would prevent every backup of the others.
-            if state.is_refusing {
+            // A lost home commits nothing more. On any other, the write can still commit below the snapshot's version.
+            if state.is_refusing && (self.snapshots.open[index].is_partial || self.is_lost(home)) {
                 missing_entries.extend(state.iter_direct_writes().map(|(key, _)| key));
             } else {
                 writes.extend(
@@ -289,7 +295,6 @@ impl<C> VolumeState<C> {
     /// Call before a caller's write replaces the value of `key`.
     pub(super) fn keep_old_value(&mut self, key: EntryKey) {
         let location = self.sectors[key].location;
-        self.snapshots.changes.record_write(location);
         for index in 0..self.snapshots.open.len() {
             let (snapshot, limit) = (&mut self.snapshots.open[index], self.config.max_snapshot_sectors);
             if !snapshot.is_pending(location) {

@@ -12,8 +12,8 @@ use super::read_token::{ReadResult, ReadToken};
 use super::sectors::EntryKey;
 use super::snapshot::{MAX_SCAN_BATCH_ITEMS, SnapshotId};
 use super::{
-    ArrayName, Corruption, HomeLocation, InvalidArgument, Outcome, ScanItem, ScanValue, SectorValue,
-    VolumeError, VolumeLayout, VolumeState, VolumeVersion,
+    ArrayName, Corruption, HomeLocation, InvalidArgument, Outcome, ScanItem, ScanValue, SectorContent,
+    SectorValue, VolumeError, VolumeLayout, VolumeState, VolumeVersion,
 };
 use crate::sector_set::SectorSet;
 use crate::{ReadError, SectorIndex, StoredValue};
@@ -103,6 +103,8 @@ impl<C> VolumeState<C> {
         if since > version {
             return Err(InvalidArgument::FutureVersion { since, version }.into());
         }
+        let restored_sectors = self.snapshots.changes.iter_restored_sectors(since).map(u64::from);
+        let extra_sectors = Vec::from_iter(extra_sectors.iter().copied().chain(restored_sectors));
         let extra_locations: Vec<_> =
             extra_sectors.iter().map(|&sector| self.check_sector(sector)).collect::<Result<_, _>>()?;
         let changes = self.snapshots.changes.find_changes(since, version);
@@ -163,7 +165,8 @@ impl<C> VolumeState<C> {
         } else if snapshot.pending.find_next_index(home, 0).is_none() {
             *budget = budget.saturating_sub(SECTOR_COST);
             return;
-        } else if self.can_answer(self.layout.cache_array()) && (self.can_answer(home) || self.is_lost(home))
+        } else if self.can_answer(self.layout.cache_array())
+            && (self.can_answer(home) || self.is_lost(home) || self.can_skip_home(index, home))
         {
             self.snapshots.open[index].scan.cursors[home].next_index = 0;
             self.visit_sectors(index, home, home_count, budget);
@@ -175,8 +178,15 @@ impl<C> VolumeState<C> {
         self.is_home_ready(array) && self.arrays[array].unavailability.is_none()
     }
 
-    fn is_lost(&self, array: usize) -> bool {
+    pub(super) fn is_lost(&self, array: usize) -> bool {
         self.arrays[array].unavailability.is_some_and(|cause| cause.is_lost())
+    }
+
+    /// Without the cache array no write is acknowledged either, so a partial scan gains nothing by skipping then.
+    fn can_skip_home(&self, index: usize, home: usize) -> bool {
+        self.snapshots.open[index].is_partial
+            && self.needs_recovery(home)
+            && self.can_answer(self.layout.cache_array())
     }
 
     /// Starts at most one bulk read, which it fills even if `budget` ends.
@@ -203,9 +213,7 @@ impl<C> VolumeState<C> {
                     self.snapshots.open[index].scan.add_open_reads(home, 1);
                 }
                 Visit::ReadBody => {
-                    let get_length = || {
-                        self.get_bulk_batch_length().filter(|_| self.can_start_bulk_read(home, home_count))
-                    };
+                    let get_length = || self.get_scan_batch_length(id, home, home_count);
                     if bulk_indexes.len() >= *max_bulk_length.get_or_insert_with(|| get_length().unwrap_or(0))
                     {
                         break;
@@ -246,6 +254,7 @@ impl<C> VolumeState<C> {
             true if self.snapshot_header_reads.len() < MAX_OPEN_HEADER_READS => Visit::ReadHeader,
             true => Visit::Wait,
             false if self.is_lost(location.home) => Visit::Add(ScanValue::Lost(None)),
+            false if self.can_skip_home(index, location.home) => Visit::Add(ScanValue::Missing),
             false => Visit::Defer,
         }
     }
@@ -327,6 +336,10 @@ impl<C> VolumeState<C> {
             Ok(StoredValue::Header(report)) => self
                 .decode_report(report)
                 .filter(|header| header.sector == sector)
+                // A migration stores a lost sector whose version is unknown as version 0.0.
+                .filter(|header| {
+                    header.content != Some(SectorContent::Lost) || header.version != VolumeVersion::UNWRITTEN
+                })
                 .map(|header| header.version),
             _ => None,
         };

@@ -82,7 +82,7 @@ impl<C> VolumeState<C> {
         decisions: Vec<UpdateDecision>,
         context: C,
     ) {
-        self.advance_clock(now);
+        self.advance_clock_without_lock_scan(now);
         if let Err(error) = self.check_decision_is_awaited(id) {
             return self.push_completion(context, Err(error));
         }

@@ -103,9 +103,7 @@ impl<C> VolumeState<C> {
                 self.corrupt_sectors.remove(SectorIndex(self.sectors[key].sector));
                 self.counters.direct_write_count += 1;
             }
-            if let Some(export) = &mut self.export {
-                export.record_write(self.sectors[key].sector);
-            }
+            self.record_change(key);
             self.keep_old_value(key);
             self.sectors[key].last_write = position;
             self.set_value(key, value);

@@ -124,6 +124,34 @@ fn a_silent_home_locks_no_sector_of_another_home_before_it_is_reported() {
     assert!(matches!(simulation.get_result(write), Some(Ok(_))), "the write waits for another home");
 }
 
+/// The driver passes a new time with each decision, and reads no answer between them.
+#[test]
+fn slow_decisions_do_not_make_a_home_look_silent() {
+    let mut simulation = create_simulation(WriteRouting::Automatic);
+    let signer = simulation.attach_signer();
+    let (healthy, slow) = (simulation.find_sectors(0), simulation.find_sectors(1));
+    let decided_update = simulation.begin_update_many(signer, &healthy[1..3]);
+    let waiting_update = simulation.begin_update_many(signer, &[healthy[0], slow[0]]);
+    simulation.write(signer, healthy[0]);
+    simulation.run_arrays(signer, &[0, CACHE]);
+    simulation.now += Duration::from_secs(2);
+    simulation.finish_update_many(decided_update, vec![UpdateDecision::Keep; 2]);
+    assert_eq!(simulation.get_result(waiting_update), None);
+    simulation.advance_time(signer, Duration::from_millis(1));
+    assert!(matches!(simulation.get_result(waiting_update), Some(Err(VolumeError::Unavailable(_)))));
+}
+
+#[test]
+fn the_interval_of_lock_scans_grows_with_the_locked_sectors() {
+    let mut simulation = Simulation::new(64, 2, 1024, VolumeConfig::default());
+    let signer = simulation.attach_signer();
+    let sectors = Vec::from_iter(0..64);
+    (0..4_000).for_each(|_| _ = simulation.begin_update_many(signer, &sectors));
+    simulation.advance_time(signer, Duration::from_secs(1));
+    let interval = simulation.signers[signer].state.poll_timeout().unwrap() - simulation.now;
+    assert!(interval >= Duration::from_millis(500), "{interval:?}");
+}
+
 #[test]
 fn an_update_outlasts_a_silent_home_unless_it_delays_a_call_that_does_not_need_that_home() {
     let mut simulation = create_simulation(WriteRouting::Automatic);

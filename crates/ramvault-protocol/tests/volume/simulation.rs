@@ -105,11 +105,11 @@ impl Simulation {
 
     pub fn submit(&mut self, signer: usize, operation: Operation) -> usize {
         let record = self.add_record(match operation.clone() {
-            Operation::ChangeLifecycle(_) | Operation::Import { .. } | Operation::Export(_) => {
+            Operation::ChangeLifecycle(_) | Operation::Import { .. } => {
                 panic!("the model does not migrate")
             }
             Operation::Inspect { .. } | Operation::Accept(_) => panic!("the model has no unverified sector"),
-            Operation::Snapshot(..) | Operation::OfferCopies { .. } => Request::Backup,
+            Operation::Snapshot(..) | Operation::OfferCopies { .. } | Operation::Export(_) => Request::Backup,
             Operation::FindDamagedSectors { .. } => Request::Listing,
             Operation::Read { sector } => Request::Read(sector),
             Operation::Write(write) | Operation::WriteCold(write) => Request::Write(vec![write]),

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ramvault_protocol::volume::{
-    CopyOutcome, OfferMode, Operation, Outcome, ScanValue, SectorValue, SnapshotCommand, SnapshotId,
-    VolumeConfig, VolumeError, VolumeVersion, WriteRouting,
+    CopyOutcome, ExportCommand, OfferMode, Operation, Outcome, ScanValue, SectorValue, SnapshotCommand,
+    SnapshotId, VolumeConfig, VolumeError, VolumeVersion, WriteRouting,
 };
-use ramvault_protocol::{ArrayEvent, ReadError};
+use ramvault_protocol::{ArrayEvent, ReadError, StoredValue};
 
 use crate::model::UNAVAILABILITY;
 use crate::simulation::{CACHE, SECOND, Simulation, create_simulation};
@@ -158,17 +158,69 @@ fn a_write_proceeds_without_the_old_value_of_a_silent_or_damaged_home() {
 }
 
 #[test]
-fn an_open_write_to_an_unavailable_home_is_missing_and_delays_no_snapshot() {
+fn an_open_write_to_an_unavailable_home_is_missing_and_delays_no_partial_snapshot() {
     let mut simulation = create_simulation(WriteRouting::AlwaysDirect);
     let (signer, sector) = (simulation.attach_signer(), simulation.find_sectors(0)[0]);
     simulation.write(signer, sector);
     simulation.run_confirmations(signer);
     simulation.deliver_event(signer, 0, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
-    simulation.submit_command(signer, 0, SnapshotCommand::Start);
+    simulation.submit_command(signer, 0, SnapshotCommand::StartPartial);
     simulation.run_confirmations(signer);
     let read = simulation.submit_command(signer, 0, SnapshotCommand::ReadBatch);
     let Some(Ok(Outcome::ScanBatch(Some(batch)))) = simulation.get_result(read) else { panic!("no batch") };
     assert_eq!((batch[0].sector, &batch[0].value), (sector, &ScanValue::Missing));
+}
+
+/// The write's version is below the snapshot's, so the changes since the snapshot would omit it.
+#[test]
+fn a_snapshot_waits_for_an_open_write_to_an_unavailable_home() {
+    let mut simulation = create_simulation(WriteRouting::AlwaysDirect);
+    let (signer, sector) = (simulation.attach_signer(), simulation.find_sectors(0)[0]);
+    simulation.write(signer, sector);
+    simulation.run_confirmations(signer);
+    simulation.deliver_event(signer, 0, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    let start = simulation.submit_command(signer, 0, SnapshotCommand::Start);
+    simulation.run_confirmations(signer);
+    assert_eq!(simulation.get_result(start), None);
+    simulation.deliver_event(signer, 0, ArrayEvent::Availability(Ok(())));
+    simulation.run_all_arrays(signer);
+    assert_eq!(simulation.finish_scan(signer, 0), simulation.get_current_items());
+}
+
+#[test]
+fn a_partial_scan_finishes_beside_an_unavailable_home() {
+    let (mut simulation, signer) = create_cold_simulation(WriteRouting::Automatic);
+    let mut expected = simulation.get_current_items();
+    simulation.deliver_event(signer, 0, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    simulation.submit_command(signer, 0, SnapshotCommand::StartPartial);
+    simulation.run_confirmations(signer);
+    expected.extend(simulation.find_sectors(0).into_iter().map(|sector| (sector, ScanValue::Missing)));
+    assert_eq!(simulation.finish_scan(signer, 0), expected);
+}
+
+#[test]
+fn a_scan_finishes_while_each_home_has_a_callers_read_open() {
+    let (mut simulation, signer) = create_cold_simulation(WriteRouting::Automatic);
+    simulation.take_snapshot(signer, 0);
+    for home in [0, 1] {
+        simulation.read(signer, simulation.find_sectors(home)[0]);
+        assert!(simulation.signers[signer].connections[home].unordered_commands.pop().is_some());
+    }
+    assert_eq!(simulation.finish_scan(signer, 0), simulation.get_current_items());
+}
+
+#[test]
+fn the_changes_include_a_sector_that_a_migration_gave_up() {
+    let (mut simulation, signer) = create_cold_simulation(WriteRouting::AlwaysDirect);
+    let since = simulation.take_snapshot(signer, 0);
+    let (home, index) = simulation.find_cell(7);
+    let StoredValue::Written(plaintext) = &mut simulation.arrays[home].cells[index as usize] else {
+        panic!("sector 7 is not written")
+    };
+    // The header of a lost sector whose version is unknown.
+    plaintext.header = (7u128 | 1 << 63 | 1 << 127).to_le_bytes();
+    let successor = simulation.attach_signer();
+    assert_eq!(simulation.list_changes(successor, 0, since), [7]);
 }
 
 #[test]
@@ -302,6 +354,26 @@ fn a_restore_stores_only_the_copy_of_the_last_write() {
     let outcomes = simulation.offer_copies(signer, &copies, OfferMode::Restore);
     assert_eq!(outcomes, [CopyOutcome::Outdated, CopyOutcome::Unproven, CopyOutcome::Current]);
     assert!(!simulation.verify_successor().1.contains(&1));
+}
+
+#[test]
+fn only_the_next_increment_has_a_restored_sector() {
+    let (mut simulation, signer, copies) = create_damaged_simulation();
+    let since = simulation.take_snapshot(signer, 0);
+    simulation.offer_copies(signer, &copies, OfferMode::Restore);
+    assert_eq!(simulation.list_changes(signer, 1, since), [1]);
+    let since = simulation.take_snapshot(signer, 2);
+    assert_eq!(simulation.list_changes(signer, 3, since), []);
+}
+
+#[test]
+fn a_restored_sector_is_pending_in_an_online_migration() {
+    let (mut simulation, signer, copies) = create_damaged_simulation();
+    simulation.run_operation(signer, Operation::Export(ExportCommand::Start.into())).unwrap();
+    simulation.offer_copies(signer, &copies, OfferMode::Restore);
+    let list = Operation::Export(ExportCommand::ListSectors { limit: 64 }.into());
+    let Ok(Outcome::Export(status)) = simulation.run_operation(signer, list) else { panic!("no status") };
+    assert_eq!(status.sectors, [1]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! The oracle reads each sector's committed writes from the arrays' reference logs, not from any signer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ramvault_protocol::ArrayCommand;
 use ramvault_protocol::volume::{
@@ -49,6 +49,10 @@ struct Scan {
     is_complete: bool,
 }
 
+fn is_partial(id: SnapshotId) -> bool {
+    id % 2 == 1
+}
+
 /// One signer's part.
 #[derive(Default)]
 pub(super) struct SignerBackups {
@@ -67,6 +71,8 @@ pub(super) struct Backups {
     offers: Vec<Vec<(u64, SectorValue)>>,
     /// By sector and version, each with the array of its first write.
     sent_values: BTreeMap<(u64, VolumeVersion), (usize, SectorValue)>,
+    /// The sectors whose value a signer has sent again after an offer. An increment may have them under an old version.
+    restorable_sectors: BTreeSet<u64>,
     has_final_offer: bool,
     /// The scan of the final check.
     final_snapshot: Option<SnapshotId>,
@@ -83,6 +89,7 @@ impl Backups {
             scans: Vec::new(),
             offers: Vec::new(),
             sent_values: BTreeMap::new(),
+            restorable_sectors: BTreeSet::new(),
             has_final_offer: false,
             final_snapshot: None,
         }
@@ -99,6 +106,12 @@ impl Backups {
                 true => SectorContent::Discarded,
                 false => SectorContent::Written(plaintext.body.clone()),
             };
+            let is_offered = |copies: &Vec<(u64, SectorValue)>| {
+                copies.iter().any(|(other, copy)| (*other, copy.version) == (sector, version))
+            };
+            if self.offers.iter().any(is_offered) {
+                self.restorable_sectors.insert(sector);
+            }
             self.sent_values.entry((sector, version)).or_insert((array, SectorValue { version, content }));
         }
     }
@@ -145,7 +158,10 @@ impl VolumeWorkload {
         id: SnapshotId,
         command: SnapshotCommand,
     ) {
-        let has_result = matches!(command, SnapshotCommand::Start | SnapshotCommand::ReadBatch);
+        let has_result = matches!(
+            command,
+            SnapshotCommand::Start | SnapshotCommand::StartPartial | SnapshotCommand::ReadBatch
+        );
         self.backups.scans[id as usize].has_open_call |= has_result;
         let request = if has_result { BackupRequest::Snapshot(id) } else { BackupRequest::Control };
         self.submit(cluster, index, Operation::Snapshot(id, command.into()), Request::Backup(request));
@@ -155,7 +171,8 @@ impl VolumeWorkload {
         let id = self.backups.scans.len() as SnapshotId;
         self.backups.scans.push(Scan { floors: self.history.get_floors(), ..Scan::default() });
         self.signers[index].backups.open_snapshots.push(id);
-        self.submit_command(cluster, index, id, SnapshotCommand::Start);
+        let command = if is_partial(id) { SnapshotCommand::StartPartial } else { SnapshotCommand::Start };
+        self.submit_command(cluster, index, id, command);
         id
     }
 
@@ -333,17 +350,29 @@ impl VolumeWorkload {
     /// Call at the end of the run, so that a write below a snapshot's version that commits late fails the check too.
     pub(super) fn check_scans(&self, cluster: &Cluster) {
         let values = self.backups.list_committed_values(cluster);
-        for scan in &self.backups.scans {
+        for (id, scan) in (0..).zip(&self.backups.scans) {
             let (Some(version), Some(since)) = (scan.version, scan.since) else { continue };
             for sector in 0..self.layout.capacity() {
                 let last_write =
                     values.range((sector, VolumeVersion::UNWRITTEN)..(sector, version)).next_back();
                 let expected = last_write.map_or(SectorValue::UNWRITTEN, |(_, value)| value.clone());
                 let is_correct = match scan.items.get(&sector) {
-                    Some(ScanValue::Stored(actual)) => *actual == expected && expected.version >= since,
+                    Some(ScanValue::Stored(actual)) => {
+                        *actual == expected
+                            && (expected.version >= since
+                                || self.backups.restorable_sectors.contains(&sector))
+                    }
                     Some(ScanValue::Lost(lost)) => lost.is_none_or(|lost| lost == expected.version),
                     Some(ScanValue::Erased) => expected.content.get_body().is_some(),
-                    Some(ScanValue::Missing) => true,
+                    // Otherwise the changes since this snapshot would omit the sector.
+                    Some(ScanValue::Missing) => {
+                        let home = self.layout.locate_sector(sector).expect("the sector is in range").home;
+                        let mut later_writes = self
+                            .backups
+                            .sent_values
+                            .range((sector, version)..(sector + 1, VolumeVersion::UNWRITTEN));
+                        is_partial(id) || cluster.has_exceeded_limit(home) || later_writes.next().is_some()
+                    }
                     None => !scan.is_complete || expected.version < since,
                 };
                 assert!(
