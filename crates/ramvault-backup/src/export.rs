@@ -1,7 +1,8 @@
 //! Takes a snapshot of an attached volume, and writes it as the next backup.
 
 use ramvault::{
-    ManifestSigningKey, SECTOR_BYTES, Scan, ScanItem, ScanValue, SectorState, Version, Volume, block_on,
+    ManifestSigningKey, SECTOR_BYTES, Scan, ScanItem, ScanValue, SectorState, Snapshot, Version, Volume,
+    block_on,
 };
 
 use crate::staging::delete_abandoned_directories;
@@ -54,6 +55,22 @@ pub fn export_backup(
     })
 }
 
+/// Like [`export_backup`], for a snapshot of a volume that serves no signer. It starts a new chain.
+pub fn export_snapshot(
+    snapshot: Snapshot,
+    key: &ManifestSigningKey,
+    options: &BackupOptions,
+    report_progress: impl Fn(u64),
+) -> Result<Backup, BackupError> {
+    let catalog = Catalog::open(&options.directory, key.get_verifying_key())?;
+    Export::from_snapshot(snapshot, key, &catalog, Position::NewChain, &[], options)?.write_backup(
+        |sector_count| {
+            report_progress(sector_count);
+            Ok(())
+        },
+    )
+}
+
 /// Returns the chain, unless it is damaged or has other recipients. Every recipient must be able to read a whole chain.
 pub(crate) fn load_continuable_chain(
     catalog: &mut Catalog,
@@ -100,7 +117,17 @@ impl Export {
         extra_sectors: &[u64],
         options: &BackupOptions,
     ) -> Result<Self, BackupError> {
-        let snapshot = block_on(volume.snapshot())?;
+        Self::from_snapshot(block_on(volume.snapshot())?, key, catalog, position, extra_sectors, options)
+    }
+
+    fn from_snapshot(
+        snapshot: Snapshot,
+        key: &ManifestSigningKey,
+        catalog: &Catalog,
+        position: Position<'_>,
+        extra_sectors: &[u64],
+        options: &BackupOptions,
+    ) -> Result<Self, BackupError> {
         if snapshot.volume_id() != key.get_verifying_key().volume_id {
             return Err(BackupError::Migrated);
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use ramvault::{
     CopyOutcome, Error, MAX_OFFERED_COPIES, OfferMode, Operation, ScanItem, ScanValue, Sector, Version,
-    Volume,
+    Volume, VolumeId,
 };
 
 use crate::{BackupError, BackupReader, Content, Record, SectorCounts, SectorStream};
@@ -79,6 +79,19 @@ impl BackupReader {
         Ok(counts)
     }
 
+    /// Fails unless the backups are of volume `volume_id`, or of the source of its migration, whose versions it has kept.
+    /// The `import_source` of a restored volume is no volume's id.
+    pub fn check_lineage(
+        &self,
+        volume_id: VolumeId,
+        import_source: Option<VolumeId>,
+    ) -> Result<(), BackupError> {
+        match import_source.is_some_and(|source| self.check_volume(source).is_ok()) {
+            true => Ok(()),
+            false => self.check_volume(volume_id),
+        }
+    }
+
     /// Gives each lost sector of `volume` its body from the backup, if that is provably its last write. It changes no
     /// other sector, so it can be repeated, also beside other calls. `report_progress` gets the number of parts read.
     pub fn restore_in_place(
@@ -87,7 +100,8 @@ impl BackupReader {
         report_progress: impl Fn(u64),
     ) -> Result<InPlaceReport, BackupError> {
         // Another volume has other writes under the same versions.
-        self.check_volume(volume.get_manifest_key().get_verifying_key().volume_id)?;
+        let own_id = volume.get_manifest_key().get_verifying_key().volume_id;
+        self.check_lineage(own_id, volume.get_import_source())?;
         let (mut report, mut stream, mut offers) =
             (InPlaceReport::default(), self.read_sectors()?, VecDeque::new());
         let mut copies = Vec::new();

@@ -27,10 +27,12 @@ macro_rules! println {
 mod allocator;
 mod arguments;
 mod commands;
+mod lost_volume;
 mod nbd;
 mod output;
 mod private_socket;
 mod progress;
+mod retired_releases;
 mod sector_listing;
 mod standard_streams;
 mod status_view;

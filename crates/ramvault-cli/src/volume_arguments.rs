@@ -11,12 +11,13 @@ use clap::value_parser;
 use ramvault::{Geometry, VolumeId};
 use ramvault_host::{
     Build, Cluster, ClusterDirectory, ClusterStatus, DEFAULT_ENCLAVE_LIMIT, Deployment, KeyKind,
-    StandbyOptions, StandbyPolicy, VolumeOptions, find_enclave_binary,
+    StandbyOptions, StandbyPolicy, VolumeOptions, VolumeSummary, find_enclave_binary,
 };
 use ramvault_protocol::volume::MAX_HOME_COUNT;
 use ramvault_protocol::{MemberConfig, RefillMode};
 
 use crate::progress::create_step_reporter;
+use crate::retired_releases::{check_release, find_volume_summary};
 use crate::status_view::{format_domain_warnings, format_memory_warning};
 
 /// In sectors per second, so that `--refill-seconds` does not delay a small array.
@@ -101,7 +102,7 @@ pub struct VolumeArguments {
     scrub_seconds: u64,
 
     /// The enclave binary, with its signature in PATH.sig [default: the ramvault-enclave beside this
-    /// program, signed as release 1 if DIR has the release key]
+    /// program, signed if DIR has the release key: as release 1, or as OLD's if that ran this binary]
     #[arg(long, value_name = "PATH")]
     enclave: Option<PathBuf>,
 }
@@ -191,7 +192,28 @@ impl VolumeArguments {
         Ok(Some(VolumeId(volume.id)))
     }
 
-    fn load_build(&self, directory: &ClusterDirectory) -> anyhow::Result<Build> {
+    /// Returns what `OLD` or the cluster directory in `deployment_path` knows of the volume that the new one will copy.
+    fn find_source_summary(&self, deployment_path: &Path) -> anyhow::Result<Option<VolumeSummary>> {
+        let Some(path) = self.restore_from.as_deref().or(self.import_from.as_deref()) else {
+            return Ok(None);
+        };
+        let id = crate::volume_key::load_volume_key(path)?.volume_id;
+        let summary = find_volume_summary([path, deployment_path], id)?;
+        if let Some(VolumeSummary { capacity, .. }) = summary {
+            let actual = self.sectors;
+            anyhow::ensure!(
+                actual >= capacity,
+                "--sectors is {actual}, expected at least the {capacity} of volume {id}"
+            );
+        }
+        Ok(summary)
+    }
+
+    fn load_build(
+        &self,
+        directory: &ClusterDirectory,
+        source: Option<&VolumeSummary>,
+    ) -> anyhow::Result<Build> {
         if let Some(path) = &self.enclave {
             return Build::load(path);
         }
@@ -199,7 +221,15 @@ impl VolumeArguments {
         if !directory.get_key_path(KeyKind::Release).exists() {
             return Build::load(&path).context("the directory has no release key to sign with");
         }
-        Build::sign(&path, 1, &directory.load_release_key()?)
+        let key = directory.load_release_key()?;
+        let build = Build::sign(&path, 1, &key)?;
+        let is_same_build = |source: &&VolumeSummary| {
+            source.certificate.measurement == build.certificate().measurement
+                && source.certificate.is_signed_by(&key.get_public_key())
+        };
+        source
+            .filter(is_same_build)
+            .map_or(Ok(build), |source| Build::sign(&path, source.certificate.release, &key))
     }
 
     /// Creates the volume on the directory's running hosts, and prints a summary.
@@ -209,7 +239,12 @@ impl VolumeArguments {
         standby_policy: StandbyPolicy,
     ) -> anyhow::Result<()> {
         let deployment = Deployment::load(&directory.get_deployment_path())?;
-        let (options, build) = (self.get_options(&deployment, standby_policy)?, self.load_build(directory)?);
+        let options = self.get_options(&deployment, standby_policy)?;
+        let source = self.find_source_summary(directory.path())?;
+        let build = self.load_build(directory, source.as_ref())?;
+        if let Some(source) = source.filter(|source| build.certificate().is_signed_by(&source.release_key)) {
+            check_release(&source, &source.release_key, build.certificate().release)?;
+        }
         let cluster = Cluster::create(directory, &options, &build, &create_step_reporter())?;
         self.print_summary(&cluster, &options)
     }
@@ -224,6 +259,12 @@ impl VolumeArguments {
         let deployment_path = ClusterDirectory::new(source_path).get_deployment_path();
         let deployment = Deployment::load(&deployment_path).context("invalid --hosts-from")?;
         let options = self.get_options(&deployment, StandbyPolicy::default())?;
+        if let Some(source) = self.find_source_summary(source_path)? {
+            let layout = Cluster::open(source_path).context("invalid --hosts-from")?.get_layout();
+            if let Some(hosts) = layout.find_volume_summary(VolumeId(layout.volume_id)) {
+                check_release(&source, &hosts.release_key, hosts.certificate.release)?;
+            }
+        }
         let build = self.enclave.as_deref().map(Build::load).transpose()?;
         let progress = &create_step_reporter();
         let cluster =

@@ -4,10 +4,10 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use ramvault::{Credential, CredentialError, ManifestVerifyingKey};
 use ramvault_codec::SecretBytes;
-use ramvault_host::ClusterDirectory;
+use ramvault_host::{Cluster, ClusterDirectory};
 
 /// The limit of a credential.
 const MAX_KEY_FILE_BYTES: usize = 4 << 20;
@@ -33,17 +33,28 @@ pub fn load_volume_key(path: &Path) -> Result<ManifestVerifyingKey> {
     }
 }
 
+/// Returns the key of the volume that `directory` has now. The operator may have deleted its credential.
+pub fn load_current_volume_key(directory: &ClusterDirectory) -> Result<ManifestVerifyingKey> {
+    let credential_path = directory.get_credential_path();
+    if credential_path.exists() {
+        return Ok(Credential::load(credential_path)?.get_manifest_key().get_verifying_key());
+    }
+    let load_layout_key = || {
+        let cluster = Cluster::open(directory.path())?;
+        anyhow::Ok(cluster.get_layout().get_volume_key(&cluster.get_volume()?))
+    };
+    load_layout_key().map_err(|error| match &directory.list_volume_key_paths()[..] {
+        [] => error,
+        paths => anyhow!("{error:#}. The keys of erased volumes are in {paths:?}"),
+    })
+}
+
+/// A directory without a volume stands for its only erased one.
 fn load_directory_key(directory: &ClusterDirectory) -> Result<ManifestVerifyingKey> {
-    let (credential_path, shown_path) = (directory.get_credential_path(), directory.path().display());
-    match &directory.list_volume_key_paths()[..] {
-        _ if credential_path.exists() => {
-            Ok(Credential::load(credential_path)?.get_manifest_key().get_verifying_key())
-        }
-        [path] => load_volume_key(path),
-        [] => bail!("{shown_path} has no credential, and no key of an erased volume"),
-        paths => bail!(
-            "{shown_path} has no credential, and the keys of several erased volumes; name one of {paths:?}"
-        ),
+    let has_volume = directory.get_credential_path().exists() || directory.get_layout_path().exists();
+    match (load_current_volume_key(directory), &directory.list_volume_key_paths()[..]) {
+        (Err(_), [path]) if !has_volume => load_volume_key(path),
+        (result, _) => result,
     }
 }
 

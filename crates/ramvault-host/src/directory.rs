@@ -1,6 +1,7 @@
 //! The files of a cluster directory. `docs/reference.md` says which machine needs which.
 
 mod volume_file;
+mod volume_summary;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -11,8 +12,9 @@ use ramvault::Credential;
 use ramvault_protocol::ArrayId;
 
 pub(crate) use self::volume_file::{VolumeFile, VolumeSelection};
+pub use self::volume_summary::VolumeSummary;
 use crate::Layout;
-use crate::files::{remove_path, write_atomically};
+use crate::files::remove_path;
 
 #[derive(Clone, Debug)]
 pub struct ClusterDirectory(PathBuf);
@@ -60,22 +62,6 @@ impl ClusterDirectory {
         self.0.join("credential")
     }
 
-    /// Returns the files with the public keys of erased volumes, which still verify their backups.
-    pub fn list_volume_key_paths(&self) -> Vec<PathBuf> {
-        let entries = self.0.join("keys").read_dir().into_iter().flatten().flatten();
-        let is_volume_key = |name: &str| name.starts_with("volume-") && name.ends_with(".pub");
-        entries
-            .filter(|entry| entry.file_name().to_str().is_some_and(is_volume_key))
-            .map(|entry| entry.path())
-            .collect()
-    }
-
-    fn save_volume_key(&self) -> Result<()> {
-        let key = Credential::load(self.get_credential_path())?.get_manifest_key().get_verifying_key();
-        let path = self.0.join(format!("keys/volume-{}.pub", key.volume_id));
-        write_atomically(&path, format!("{key}\n").as_bytes(), 0o644)
-    }
-
     pub fn get_addresses_path(&self) -> PathBuf {
         self.0.join("addresses.json")
     }
@@ -118,6 +104,8 @@ impl ClusterDirectory {
     /// Removes the operator's files of a volume that no longer exists. Keys, logs and `volume.json` stay. Nothing can restore
     /// a credential, so any but that of `erased_id` is renamed to `credential.old.N`.
     pub(crate) fn remove_volume_files(&self, erased_id: Option<ArrayId>) -> Result<()> {
+        // A damaged layout or a full disk must not stop an erasure. A restore then asks for the release.
+        self.save_volume_summary().ok();
         let credential_path = self.get_credential_path();
         if erased_id.is_some() && self.find_credential_id() == erased_id {
             // On a full disk the credential stays under another name, because the backups need one of them.

@@ -39,7 +39,7 @@ pub use cluster::{
 };
 pub use control::ValueSignature;
 pub use deployment::{Deployment, HostConfig};
-pub use directory::ClusterDirectory;
+pub use directory::{ClusterDirectory, VolumeSummary};
 pub use host::{Host, MetricsServer};
 pub use keys::KeyKind;
 pub use layout::{

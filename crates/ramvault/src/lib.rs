@@ -48,6 +48,7 @@ mod operation;
 mod options;
 mod overload;
 mod restore;
+mod retired_volume;
 mod sector;
 mod snapshot;
 #[cfg(feature = "testing")]
@@ -90,6 +91,7 @@ pub use online_migration::{OnlineMigrationReport, OnlineMigrationSpec};
 pub use operation::Operation;
 pub use options::Options;
 pub use restore::{BackupItems, RestoreSpec, migrate_with_backup, restore_volume};
+pub use retired_volume::RetiredVolume;
 pub use sector::{BatchWrite, Sector, SectorState};
 pub use snapshot::{Scan, ScanItem, ScanValue, Snapshot};
 pub use tuning::Tuning;

@@ -35,11 +35,16 @@ pub struct RestoreSpec<'a> {
 }
 
 impl Volume {
+    /// Returns the `source` of [`create_migration_target`](crate::create_migration_target), if that made this volume.
+    pub fn get_import_source(&self) -> Option<VolumeId> {
+        self.get_current().get_attachment().description.import_source
+    }
+
     /// Restores each lost sector whose copy has the version of its last write, and returns one outcome per copy.
     ///
-    /// The caller must have authenticated the copies for this volume, because only their versions are checked. A
-    /// missing, old or repeated copy is harmless. At most [`MAX_OFFERED_COPIES`](crate::MAX_OFFERED_COPIES) fit a
-    /// call, and eight times as many all open calls.
+    /// The caller must have authenticated the copies for this volume or the source of its migration, because
+    /// only their versions are checked. A missing, old or repeated copy is harmless. At most
+    /// [`MAX_OFFERED_COPIES`](crate::MAX_OFFERED_COPIES) fit a call, and eight times as many all open calls.
     pub fn offer_copies(&self, copies: Vec<(u64, Sector)>, mode: OfferMode) -> Operation<Vec<CopyOutcome>> {
         let copies = copies.into_iter().map(|(sector, copy)| (sector, copy.0)).collect();
         Operation::new(
@@ -55,7 +60,10 @@ impl Volume {
 /// Fills a new volume from a backup, and then activates it. It blocks. After an error or a crash, repeat the call.
 ///
 /// Every sector becomes [unverified](Sector::is_unverified), or lost if the backup hides its value. **Nothing retires
-/// the old volume**, so a host that has only hidden it can make both serve.
+/// the old volume**, so a host that has only hidden it can make both serve. The target's
+/// [`min_release`](crate::VolumeSpec::min_release) must be at least the last one of the old volume.
+///
+/// If an earlier call has activated the target, this one compares it with the backup, and fails unless they are equal.
 pub fn restore_volume(
     spec: &RestoreSpec<'_>,
     items: BackupItems<'_>,
@@ -82,6 +90,8 @@ pub fn restore_volume(
 
 /// Like [`migrate_unused_volume`](crate::migrate_unused_volume), but gives up every sector that the source has lost,
 /// and imports the backup's copy of it as [unverified](Sector::is_unverified).
+///
+/// If an earlier call has completed the migration, it fails with [`UnusedBackup`](migration::MigrationError::UnusedBackup).
 pub fn migrate_with_backup(
     spec: &MigrationSpec<'_>,
     items: BackupItems<'_>,

@@ -154,9 +154,10 @@ fn create_restored_volume() -> TestVolume {
     let error =
         block_on(Volume::attach_with_options(&target.credential, &target.addresses, options)).unwrap_err();
     assert!(matches!(error, Error::InvalidArgument(InvalidArgument::InactiveVolume { .. })), "{error}");
-    let report = restore(&source, &target, batches).unwrap();
+    let report = restore(&source, &target, batches.clone()).unwrap();
     assert_eq!((report.unverified_count, report.lost_count, report.was_complete), (CAPACITY - 1, 1, false));
-    assert!(restore(&source, &target, Vec::new()).unwrap().was_complete);
+    assert!(restore(&source, &target, batches).unwrap().was_complete);
+    assert_eq!(restore(&source, &target, Vec::new()), Err(MigrationError::DifferentBackup { sector: 1 }));
     target
 }
 

@@ -6,7 +6,7 @@ use ramvault_backup::Identities;
 
 use crate::arguments::ClusterArguments;
 use crate::output::write_output;
-use crate::volume_key::load_volume_key;
+use crate::volume_key::load_current_volume_key;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,5 +27,5 @@ pub fn run(Arguments { identity_path }: Arguments) -> anyhow::Result<()> {
 }
 
 pub fn print_volume_key(arguments: ClusterArguments) -> anyhow::Result<()> {
-    write_output(format!("{}\n", load_volume_key(&arguments.directory)?).as_bytes()).map(drop)
+    write_output(format!("{}\n", load_current_volume_key(&arguments.get_directory())?).as_bytes()).map(drop)
 }

@@ -1,12 +1,15 @@
 //! `ramvault down`.
 
 use std::io::IsTerminal;
+use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use ramvault_host::{Cluster, Deployment, EraseScope, Erasure, LOCAL_HOST_NAME};
 
 use crate::arguments::ClusterArguments;
+use crate::lost_volume::check_replaceable_volume;
 use crate::output::{confirm_action, format_count};
+use crate::volume_key::load_volume_key;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -28,6 +31,11 @@ pub struct Arguments {
     /// Erase every volume of the deployment
     #[arg(long, conflicts_with = "volume", requires = "force")]
     all: bool,
+
+    /// Erase only the volume of FILE, an output of `volume-key`, and only if it has lost its data; or else the
+    /// unfinished target of its restore
+    #[arg(long = "lost", value_name = "FILE", conflicts_with_all = ["force", "volume"])]
+    lost_key_path: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -41,13 +49,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         "{shown_path} has no cluster"
     );
     let is_local = !deployment_path.exists() || Deployment::load(&deployment_path)?.local;
+    let mut is_lost = false;
+    if let Some(path) = &arguments.lost_key_path {
+        let key = load_volume_key(path).context("invalid --lost")?;
+        is_lost = check_replaceable_volume(&directory, key).context("nothing was erased")?;
+    }
     let (scope, warning) = match arguments.volume {
         Some(name) => (EraseScope::Volume(name.clone()), format!("this erases all data of volume {name}")),
         None if arguments.all => {
             (EraseScope::AllVolumes, format!("this erases every volume on the hosts of {shown_path}"))
         }
         None => (
-            EraseScope::DirectoryVolume,
+            if is_lost { EraseScope::LostVolume } else { EraseScope::DirectoryVolume },
             format!("stopping the volume in {shown_path} erases all of its data"),
         ),
     };
@@ -55,7 +68,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         confirm_action(&warning)?;
     }
     let _lock = is_local.then(|| directory.lock_local_cluster()).transpose()?;
-    match Cluster::erase(&directory, &scope, arguments.force)? {
+    match Cluster::erase(&directory, &scope, arguments.force || is_lost)? {
         Erasure::Deployment => println!("stopped; the volume is erased"),
         Erasure::Volume { remaining_count } => println!(
             "the volume is erased; the hosts still serve {}, so keep hosts.toml and keys in {}",

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use indicatif::{HumanBytes, HumanCount};
-use ramvault::{Options, block_on};
-use ramvault_backup::{BackupOptions, Recipients, SectorCounts, export_backup};
+use ramvault::{Options, RetiredVolume, block_on};
+use ramvault_backup::{BackupOptions, Recipients, SectorCounts, export_backup, export_snapshot};
 
 use crate::arguments::AttachArguments;
 use crate::progress::create_logging_reporter;
@@ -27,6 +27,11 @@ pub struct Arguments {
     #[arg(long)]
     full: bool,
 
+    /// Export a volume that a migration has retired, because its successor is lost. The backup is full, and lacks every
+    /// write to the successor
+    #[arg(long)]
+    retired: bool,
+
     #[command(flatten)]
     attach: AttachArguments,
 }
@@ -38,15 +43,29 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let cluster = arguments.attach.cluster.open()?;
     let credential = cluster.load_credential()?;
+    let capacity = credential.capacity();
     options.prepare_directory()?;
-    let volume = block_on(arguments.attach.attach(&cluster, &credential, create_bulk_options()))?;
     let report_progress = create_logging_reporter();
-    let result = export_backup(&volume, &options, arguments.full, |sector_count| {
-        report_progress("exporting sectors", sector_count, volume.capacity());
-    });
-    drop(report_progress);
+    let report_count = move |sector_count| report_progress("exporting sectors", sector_count, capacity);
     // A failed close changes no result.
-    block_on(volume.close()).ok();
+    let result = if arguments.retired {
+        // A status refreshes the addresses.
+        cluster.get_status();
+        let volume =
+            block_on(RetiredVolume::attach(&credential, &cluster.get_addresses(), create_bulk_options()));
+        let volume =
+            volume.context("cannot attach; --retired needs a volume that a migration has retired")?;
+        let snapshot = block_on(volume.snapshot()).map_err(Into::into);
+        let key = credential.get_manifest_key();
+        let result = snapshot.and_then(|snapshot| export_snapshot(snapshot, &key, &options, report_count));
+        block_on(volume.close()).ok();
+        result
+    } else {
+        let volume = block_on(arguments.attach.attach(&cluster, &credential, create_bulk_options()))?;
+        let result = export_backup(&volume, &options, arguments.full, report_count);
+        block_on(volume.close()).ok();
+        result
+    };
     let backup = result.context("the export failed, and left no backup")?;
     let (manifest, path) = (&backup.manifest, backup.path.display());
     let (counts, size) = (format_sector_counts(&manifest.counts), HumanBytes(manifest.get_bytes()));

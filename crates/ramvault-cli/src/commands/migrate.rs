@@ -20,6 +20,7 @@ use self::sector_list::{load_discard_list, save_sector_list};
 use crate::arguments::{AttachArguments, ClusterArguments};
 use crate::output::write_output;
 use crate::progress::create_logging_reporter;
+use crate::retired_releases::check_migration_release;
 
 /// A large volume has thousands of sessions to open, and no caller waits for this attach.
 pub(super) const ATTACH_TIMEOUT: Duration = Duration::from_secs(20);
@@ -80,6 +81,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         if !is_migration_complete(&source, &target) {
             arguments.source.check_signer(&source).context("cannot attach the source")?;
             target_arguments.check_signer(&target).context("cannot attach the target")?;
+            check_migration_release(&source, &target)?;
         }
         attempt_count += 1;
         match run_migration(&MigrationSpec {
@@ -163,11 +165,13 @@ fn explain_lost_array(predecessor_index: Option<usize>, array: ArrayName, argume
             "Keep all volumes. {path} has lost {array}, without which none of its sectors can be read or migrated"
         ),
         Some(_) => format!(
-            "Keep all volumes. {path} has lost {array}, so it can be replaced only while all of its homes answer"
+            "Keep all volumes. {path} has lost {array}, so it can be replaced only while all of its homes answer. If \
+             one of those is lost too, `export --retired --dir {source}` saves the sectors for a restore as unverified"
         ),
         None => format!(
             "Keep all volumes, and migrate to another one. If {source} is retired, add --failed-target {path}. \
-             A target that is active already cannot be replaced"
+             A target that is active already cannot be replaced, but `export --retired --dir {source}` saves the \
+             source's sectors for a restore as unverified"
         ),
     }
 }
@@ -185,7 +189,13 @@ fn format_report(report: &MigrationReport, arguments: &Arguments) -> String {
     };
     let losses = match report.lost_count {
         0 => String::new(),
-        count => format!(" Lost sectors: {}; `ramvault list-lost` names them.", HumanCount(count)),
+        count => format!(
+            " Lost sectors: {}; `ramvault list-lost` names them. Only the source's backups can have them, so save the \
+             output of `volume-key --dir {}`, and pass it to `restore --dir {} --volume-key`.",
+            HumanCount(count),
+            arguments.source.cluster.directory.display(),
+            arguments.target_directory.display(),
+        ),
     };
     format!(
         "{summary}{losses}\nThe volume of {} is retired. Give the signer the credential and addresses.json of {}.\n",

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
-use ramvault::{Volume, block_on};
+use ramvault::{Release, Volume, block_on};
 use ramvault_backup::{BackupError, BackupReader, Identities};
 use serde_json::{Value, json};
 
@@ -35,7 +35,8 @@ pub struct Arguments {
     #[arg(long = "to", value_name = "NEW")]
     target_directory: Option<PathBuf>,
 
-    /// Verify the backup against this credential or output of `volume-key`, instead of the credential in --dir
+    /// Verify the backup against this credential or output of `volume-key`, instead of the key of the volume in --dir. In
+    /// place, it may be that of the volume from which a migration has filled this one
     #[arg(long = "volume-key", value_name = "FILE")]
     volume_key_path: Option<PathBuf>,
 
@@ -46,6 +47,11 @@ pub struct Arguments {
     /// Fail if the newest backup is older, by the signer's clock
     #[arg(long, value_name = "N")]
     max_age_seconds: Option<u64>,
+
+    /// After a total loss, the newest release that the old volume has run. It is needed if neither --dir nor NEW has that
+    /// volume's layout, or the record that `down` keeps
+    #[arg(long, value_name = "N", requires = "target_directory")]
+    min_release: Option<Release>,
 
     /// After a total loss, accept without a question that the old volume could be only hidden, and still serve
     #[arg(long, short)]
@@ -154,7 +160,7 @@ fn restore_in_place(arguments: &Arguments, reader: &BackupReader) -> Result<Outc
     verify_parts(reader)?;
     let cluster = arguments.attach.cluster.open().context(TOTAL_LOSS_ADVICE)?;
     let credential = cluster.load_credential().context(TOTAL_LOSS_ADVICE)?;
-    reader.check_volume(credential.compute_volume_id())?;
+    reader.check_lineage(credential.compute_volume_id(), credential.homes()[0].import_source)?;
     let volume = block_on(arguments.attach.attach(&cluster, &credential, create_bulk_options()));
     let volume = volume.map_err(|error| {
         match cluster.get_volume_status().is_ok_and(|status| status.is_signer_connected()) {

@@ -1,6 +1,8 @@
 //! `export`, `restore` and the example signer's backups, through the losses that they are for.
 
+mod migrated_volumes;
 mod power_loss;
+mod replacement;
 mod several_volumes;
 mod signer;
 
@@ -228,14 +230,20 @@ fn a_restore_beside_a_live_volume_needs_force_and_can_be_repeated_after_a_kill()
     child.kill().unwrap();
     child.wait().unwrap();
     store.restore(&arguments);
+    let report = store.restore(&arguments);
+    assert_eq!((&report["was_complete"], &report["unverified_count"]), (&true.into(), &20_000.into()));
 
     let volume = target.attach();
     assert_eq!(block_on(volume.accept_sectors(0..20_000)), Ok(20_000));
     assert_sectors(&volume, 0..20_000, 1);
     // A later repetition must not roll the new volume back.
     volume.write(0, &create_body(0, 2)).wait().unwrap();
-    assert_eq!(store.restore(&arguments)["was_complete"], true);
+    assert_refusal(store.run_restore(&arguments), "this backup was not used");
     assert_sectors(&volume, 0..1, 2);
+    block_on(volume.close()).unwrap();
+    target.wait_for_status(|status| !status.is_signer_connected());
+    assert_refusal(store.run_restore(&arguments), "differs from this backup");
+    assert_sectors(&target.attach(), 0..1, 2);
 }
 
 #[test]

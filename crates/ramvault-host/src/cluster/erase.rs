@@ -24,6 +24,8 @@ const HOST_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug)]
 pub enum EraseScope {
     DirectoryVolume,
+    /// The same, once it has lost its data, so that the hosts which `hosts.toml` omits need no erasure.
+    LostVolume,
     /// The volume with this name in `status`.
     Volume(String),
     AllVolumes,
@@ -56,7 +58,7 @@ impl Cluster {
         }
         let path = directory.get_deployment_path();
         let layout = if path.exists() && !Deployment::load(&path)?.local {
-            erase_on_hosts(directory, is_forced)?
+            erase_on_hosts(directory, is_forced, matches!(scope, EraseScope::LostVolume))?
         } else {
             erase_local_cluster(directory, is_forced)?
         };
@@ -75,7 +77,7 @@ fn erase_local_cluster(directory: &ClusterDirectory, is_forced: bool) -> Result<
             "the host of {} runs, but hosts.toml is missing; end the `ramvault host` process, and run `down` again",
             directory.path().display()
         );
-        layout = erase_on_hosts(directory, is_forced)?;
+        layout = erase_on_hosts(directory, is_forced, false)?;
         wait_for_local_host_exit(directory)?;
     }
     let volume = directory.identify_local_volume(layout.as_deref());
@@ -129,7 +131,11 @@ fn stop_local_host(directory: &ClusterDirectory, layout: &Layout) -> Result<()> 
 }
 
 /// Returns the layout of the erased volume.
-fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Option<Arc<Layout>>> {
+fn erase_on_hosts(
+    directory: &ClusterDirectory,
+    is_forced: bool,
+    is_lost: bool,
+) -> Result<Option<Arc<Layout>>> {
     let mut hosts = HostSet::load(directory, None)?;
     hosts.keyring.select_key(Access::Change)?;
     let Some(layout) = hosts.find_erased_layout()? else {
@@ -155,7 +161,7 @@ fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Optio
     let unlisted_hosts = check_unlisted_hosts(&cluster, is_forced)?;
     cluster.hosts.erase_hosts(volume.list_array_ids(), max_epoch)?;
     ensure!(
-        unlisted_hosts.is_empty(),
+        is_lost || unlisted_hosts.is_empty(),
         "hosts {unlisted_hosts:?} were not erased, because they are not in hosts.toml; list them and run `down` \
          again. If they are gone for good, delete {} instead",
         directory.get_layout_path().display()

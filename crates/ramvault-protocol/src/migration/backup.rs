@@ -34,7 +34,7 @@ impl LostSectors {
 }
 
 /// Yields one value for each selected sector.
-struct BackupValues<'a> {
+pub(super) struct BackupValues<'a> {
     items: BackupItems<'a>,
     has_read_items: bool,
     batch: std::vec::IntoIter<ScanItem>,
@@ -78,7 +78,12 @@ impl Iterator for BackupValues<'_> {
     }
 }
 
-impl BackupValues<'_> {
+impl<'a> BackupValues<'a> {
+    pub fn new(items: BackupItems<'a>, sectors: SectorSet, written_sectors: SectorSet) -> Self {
+        let batch = Vec::new().into_iter();
+        Self { items, has_read_items: false, batch, remaining_sectors: sectors, written_sectors }
+    }
+
     /// A lost sector gets no version, or a version proof would later take a copy of it for current.
     fn finish_sector(&mut self, index: SectorIndex, value: Option<SectorValue>) -> (u64, SectorValue) {
         self.remaining_sectors.remove(index);
@@ -101,13 +106,7 @@ impl Migration {
         written_sectors: SectorSet,
     ) -> Result<MigrationReport, E> {
         let (total_count, mut report) = (sectors.len() as u64, MigrationReport::default());
-        let mut values = BackupValues {
-            items,
-            has_read_items: false,
-            batch: Vec::new().into_iter(),
-            remaining_sectors: sectors,
-            written_sectors: written_sectors.clone(),
-        };
+        let mut values = BackupValues::new(items, sectors, written_sectors.clone());
         let mut writes = VecDeque::new();
         for index in 0.. {
             if index % SECTORS_PER_PROGRESS_REPORT == 0 {

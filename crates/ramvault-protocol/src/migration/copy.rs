@@ -181,7 +181,11 @@ impl<'a, E: Environment> Comparison<'a, E> {
     fn is_current_copy(&self, copy: &SectorValue, failure: &Failure) -> bool {
         let has_lost_version = copy.version != VolumeVersion::UNWRITTEN
             && failure.get_lost_value().is_some_and(|lost| lost.version == copy.version);
+        // An interrupted call may have imported it from another backup.
+        let is_from_backup =
+            self.lost_sectors.is_some() && matches!(copy.content, SectorContent::Unverified(_));
         copy.content != SectorContent::Lost
+            && !is_from_backup
             && failure.get_finality() > 0
             && (self.was_verified || has_lost_version)
     }

@@ -80,6 +80,15 @@ pub enum MigrationError<E> {
     SourceNotUpgraded,
     #[error("the target was not created to restore a backup of volume {backup_volume}")]
     NoRestoreTarget { backup_volume: VolumeId },
+    /// Permanent. The call has changed no sector.
+    #[error(
+        "an earlier restore has activated the target, and its sector {sector} differs from this backup: that restore \
+         had another backup, or a signer has changed the sector since"
+    )]
+    DifferentBackup { sector: u64 },
+    /// The source is retired, and the target is active.
+    #[error("an earlier migration has completed the target, so this backup was not used")]
+    UnusedBackup,
     #[error("the backup cannot be read: {0}")]
     InvalidBackup(String),
     /// Permanent: every call with the same volumes fails.

@@ -116,8 +116,20 @@ impl Migration {
     }
 
     /// Like `replace_targets`. With a `backup`, it gives up every sector that the source has lost, and imports the
-    /// backup's copy as unverified.
+    /// backup's copy as unverified. Nothing shows which backup an earlier call has imported, so a migration that such a
+    /// call has completed fails with `UnusedBackup`.
     pub async fn run_with_backup<E: Environment>(
+        &self,
+        environment: &E,
+        failed_targets: &[FailedTarget<E>],
+        backup: Option<BackupItems<'_>>,
+    ) -> Result<MigrationReport, E> {
+        let has_backup = backup.is_some();
+        let report = self.complete_migration(environment, failed_targets, backup).await?;
+        if has_backup && report.was_complete { Err(MigrationError::UnusedBackup) } else { Ok(report) }
+    }
+
+    async fn complete_migration<E: Environment>(
         &self,
         environment: &E,
         failed_targets: &[FailedTarget<E>],

@@ -3,11 +3,12 @@
 //! Like a migration's target, it is `Importing` from its genesis on, and only the attachment that has written every
 //! sector can activate it. An interrupted restore therefore serves nothing, and the next one starts again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::backup::BackupValues;
 use super::{
-    BackupItems, Environment, Migration, MigrationError, MigrationReport, Result, Side, Step,
+    Attachment, BackupItems, Environment, Migration, MigrationError, MigrationReport, Result, Side, Step,
     VolumeDescription,
 };
 use crate::sector_set::SectorSet;
@@ -33,7 +34,8 @@ pub struct Restore {
 }
 
 impl Restore {
-    /// Returns once the target is active. The caller may drop the future at any point. It uses only `Side::Target`.
+    /// Returns once the target is active and equals the backup. The caller may drop the future at any point. It uses
+    /// only `Side::Target`.
     pub async fn run<E: Environment>(
         &self,
         environment: &E,
@@ -62,13 +64,12 @@ impl Restore {
         }
         // The cache array activates first, and a signer may then have written any sector of an active home.
         let was_complete = survey.get_cache().lifecycle == Lifecycle::Active;
-        let mut report = MigrationReport { was_complete, ..MigrationReport::default() };
-        if survey.find_other_lifecycle(&[Lifecycle::Active]).is_none() {
-            return migration.check_complete::<E>(&mut survey).map(|()| report);
-        }
+        let is_active = survey.find_other_lifecycle(&[Lifecycle::Active]).is_none();
         if was_complete {
             migration.check_signer(Side::Target, &survey)?;
-        } else {
+        }
+        // A missing home must not keep the others of a partly active target from serving.
+        if is_active || !was_complete {
             migration.check_complete::<E>(&mut survey)?;
         }
         let epoch = survey.get_max_epoch().max(self.backup_version.epoch.saturating_add(SKIPPED_EPOCH_COUNT));
@@ -77,14 +78,50 @@ impl Restore {
         }
         let condition = survey.create_condition(epoch + 1);
         let target = migration.attach(environment, Side::Target, &self.target, condition).await?;
+        let activate_target =
+            || migration.change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active);
+        let mut sectors = SectorSet::default();
+        (0..capacity as u32).for_each(|sector| _ = sectors.insert(SectorIndex(sector)));
         if !was_complete {
-            let mut sectors = SectorSet::default();
-            (0..capacity as u32).for_each(|sector| _ = sectors.insert(SectorIndex(sector)));
-            report =
+            let report =
                 migration.import_backup(environment, &target, items, sectors, SectorSet::default()).await?;
             migration.wait_for_target_homes(environment, &target).await?;
+            return activate_target().await.map(|()| report);
         }
-        migration.change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active).await?;
+        if !is_active {
+            activate_target().await?;
+        }
+        let values = BackupValues::new(items, sectors, SectorSet::default());
+        migration.compare_backup(environment, &target, values).await
+    }
+}
+
+impl Migration {
+    /// No record names the backup that an earlier call has imported, so only equal sectors prove that it is this one.
+    async fn compare_backup<E: Environment>(
+        &self,
+        environment: &E,
+        target: &E::Attachment,
+        values: BackupValues<'_>,
+    ) -> Result<MigrationReport, E> {
+        let mut report = MigrationReport { was_complete: true, ..MigrationReport::default() };
+        let mut new_reads =
+            values.map(|item| item.map(|(sector, value)| (sector, value, target.read(sector))));
+        let mut reads = VecDeque::from_iter(new_reads.by_ref().take(self.window));
+        for index in 0.. {
+            if index % self.window as u64 == 0 {
+                environment.report_progress(Step::Verify, index, self.target.layout.capacity());
+            }
+            let Some(item) = reads.pop_front() else { break };
+            let (sector, expected, read) = item.map_err(MigrationError::InvalidBackup)?;
+            let actual = read.await.or_else(|cause| E::classify_error(&cause).get_lost_value().ok_or(cause));
+            if actual.map_err(|cause| self.create_error::<E>(&self.target, Step::Verify, cause))? != expected
+            {
+                return Err(MigrationError::DifferentBackup { sector });
+            }
+            report.count_sector(&expected.content);
+            reads.extend(new_reads.next());
+        }
         Ok(report)
     }
 }

@@ -9,6 +9,8 @@ use crate::SectorIndex;
 
 /// The most home arrays in one volume.
 pub const MAX_HOME_COUNT: usize = 4_096;
+/// Keeps a version's counter exact in a double, as a JSON parser may store it.
+const FIRST_COUNTER_BITS: u32 = 52;
 
 /// Names an array in errors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +83,17 @@ impl VolumeLayout {
     /// Only then does an unconditional write need the sector's old value.
     pub fn may_have_unverified_sectors(&self) -> bool {
         self.may_have_unverified_sectors
+    }
+
+    /// Returns the counter of each epoch's first write.
+    ///
+    /// Two volumes that were restored from one backup, and their migrated copies, use the same epochs. Each starts at
+    /// a hash of its own id, so that a version from an outside record matches no other value.
+    pub(super) fn get_first_counter(&self) -> u64 {
+        match self.may_have_unverified_sectors {
+            true => 1 + (self.hasher.hash(b"first counter") >> (u64::BITS - FIRST_COUNTER_BITS)),
+            false => 1,
+        }
     }
 
     pub fn capacity(&self) -> u64 {

@@ -155,12 +155,26 @@ impl<C> VolumeState<C> {
         let is_first = self.get_committed_change().is_none();
         let Some(change) = &mut self.lifecycle_change else { return };
         change.remaining_arrays.remove(&array);
-        if change.remaining_arrays.is_empty() {
+        if !self.has_awaited_array() {
             self.finish_lifecycle_change();
         } else if is_first {
             self.fail_operations_if_retiring();
             self.request_lifecycle_change();
         }
+    }
+
+    /// A retirement that the cache array has committed waits for no home that is lost, or that has answered neither
+    /// the survey nor the attach.
+    fn has_awaited_array(&self) -> bool {
+        let Some(change) = &self.lifecycle_change else { return false };
+        let cache = self.layout.cache_array();
+        let is_absent = |array: usize| {
+            let is_surveyed =
+                self.attach.condition.as_ref().is_none_or(|condition| condition.lifecycles[array].is_some());
+            self.is_permanently_unavailable(array) || !(is_surveyed || self.arrays[array].is_attached)
+        };
+        let mut arrays = change.remaining_arrays.iter();
+        arrays.any(|&array| array == cache || !change.lifecycle.is_retired() || !is_absent(array))
     }
 
     fn finish_lifecycle_change(&mut self) {

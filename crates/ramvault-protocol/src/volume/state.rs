@@ -136,7 +136,7 @@ impl<C> VolumeState<C> {
         Self {
             status: VolumeStatus::Attaching,
             now,
-            next_version: VolumeVersion { epoch: 0, counter: 1 },
+            next_version: VolumeVersion { epoch: 0, counter: layout.get_first_counter() },
             attach: AttachProgress::new(&layout, now.saturating_add(config.attach_timeout)),
             lifecycle_change: None,
             export: None,

@@ -5,17 +5,19 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::HumanCount;
 use ramvault::{
-    Credential, ManifestVerifyingKey, MigrationError, MigrationReport, MigrationSpec, RestoreSpec,
+    Credential, Genesis, ManifestVerifyingKey, MigrationError, MigrationReport, MigrationSpec, RestoreSpec,
     migrate_with_backup, restore_volume,
 };
 use ramvault_backup::BackupReader;
-use ramvault_host::{ArrayState, Cluster, LifecycleState};
+use ramvault_host::Cluster;
 use serde_json::json;
 
 use super::{Arguments, Outcome, verify_parts};
 use crate::arguments::{AttachArguments, ClusterArguments};
 use crate::commands::migrate::{ATTACH_TIMEOUT, create_progress_reporter};
+use crate::lost_volume::check_no_copy_serves;
 use crate::output::confirm_action;
+use crate::retired_releases::{check_migration_release, check_release, find_volume_summary};
 
 pub(super) fn restore_to_volume(
     arguments: &Arguments,
@@ -40,7 +42,7 @@ pub(super) fn restore_to_volume(
         );
     };
     let summary = match report.was_complete {
-        true => "An earlier run had completed the new volume, so nothing has changed.".to_owned(),
+        true => "An earlier run had restored the same sectors, so nothing has changed.".to_owned(),
         false => format!(
             "The new volume has {} unverified sectors, and {} lost ones.",
             HumanCount(report.unverified_count),
@@ -77,6 +79,7 @@ fn migrate_source(
     source.record_started_migration()?;
     // A status refreshes the addresses.
     target.get_status();
+    check_migration_release(&source, target)?;
     let spec = MigrationSpec {
         source: (&source_credential, &source.get_addresses()),
         target: (target_credential, &target.get_addresses()),
@@ -84,18 +87,24 @@ fn migrate_source(
         attach_timeout: ATTACH_TIMEOUT,
         report_progress: &create_progress_reporter(),
     };
-    let report =
-        migrate_with_backup(&spec, &mut reader.read_sectors()?.iter_items()).map_err(
-            |error| match error {
-                MigrationError::LostArray { volume, .. }
-                    if volume == source_credential.compute_volume_id() =>
-                {
-                    anyhow!("{error}\n{TOTAL_LOSS_ADVICE}")
-                }
-                _ => explain_error(&error),
-            },
-        )?;
-    source.record_finished_migration().context("the restore has succeeded, but `down` will need --force")?;
+    let result = migrate_with_backup(&spec, &mut reader.read_sectors()?.iter_items());
+    if let Ok(_) | Err(MigrationError::UnusedBackup) = result {
+        source
+            .record_finished_migration()
+            .context("the migration is complete, but `down` will need --force")?;
+    }
+    let report = result.map_err(|error| match error {
+        MigrationError::LostArray { volume, .. } if volume == source_credential.compute_volume_id() => {
+            anyhow!("{error}\n{TOTAL_LOSS_ADVICE}")
+        }
+        MigrationError::UnusedBackup => anyhow!(
+            "{error}\nThe new volume serves. If `list-lost` names sectors there, restore them in place: pass --dir {} \
+             --volume-key {} instead of --to",
+            target.directory().path().display(),
+            source.directory().path().display()
+        ),
+        _ => explain_error(&error),
+    })?;
     Ok(report)
 }
 
@@ -107,12 +116,14 @@ fn restore_every_sector(
 ) -> Result<MigrationReport> {
     let newest = &reader.get_chain().get_newest().manifest;
     let source = arguments.attach.cluster.open().ok();
-    ensure!(
-        arguments.attach.force || !source.iter().chain([target]).any(|cluster| is_source_alive(cluster, key)),
-        "volume {} still has its cache array, so it need not lose a write. Restore it in place, or create the new volume \
-         with --import-from. --force makes a second copy of its keys anyway",
-        key.volume_id
-    );
+    let clusters = Vec::from_iter(source.iter().chain([target]));
+    if arguments.attach.force {
+        // A status refreshes the layout, and so the release.
+        clusters.iter().for_each(|cluster| drop(cluster.get_status()));
+    } else {
+        check_no_copy_serves(&clusters, key.volume_id, target_credential.compute_volume_id())?;
+    }
+    check_target_release(arguments, key, (target, target_credential))?;
     if !arguments.yes {
         confirm_action(&format!(
             "the new volume lacks every write since version {}. If the host only hides volume {}, both can serve, and \
@@ -131,17 +142,42 @@ fn restore_every_sector(
         attach_timeout: ATTACH_TIMEOUT,
         report_progress: &create_progress_reporter(),
     };
-    restore_volume(&spec, &mut reader.read_sectors()?.iter_items()).map_err(|error| explain_error(&error))
+    restore_volume(&spec, &mut reader.read_sectors()?.iter_items()).map_err(|error| match error {
+        MigrationError::DifferentBackup { .. } => anyhow!(
+            "{error}\nNothing has changed. To use this backup, erase the new volume with `down`, which loses every write \
+             to it, and create it again"
+        ),
+        MigrationError::SignerConnected { .. } => anyhow!(
+            "an earlier restore has activated the new volume, and a signer is connected to it, so this backup was not \
+             used"
+        ),
+        _ => explain_error(&error),
+    })
 }
 
-/// It looks at every volume of the deployment, and catches an operator's mistake. A hostile host can hide the volume.
-fn is_source_alive(cluster: &Cluster, key: ManifestVerifyingKey) -> bool {
-    let status = cluster.get_status();
-    let source = status.volumes.iter().find(|volume| volume.volume == key.volume_id.to_string());
-    source.and_then(|source| status.arrays[source.arrays.clone()].last()).is_some_and(|cache| {
-        matches!(cache.state, ArrayState::Healthy | ArrayState::Degraded | ArrayState::Recoverable)
-            && cache.lifecycle.as_ref().is_some_and(|lifecycle| lifecycle.state == LifecycleState::Active)
-    })
+/// A backup cannot show the release, because an upgrade may have followed it.
+fn check_target_release(
+    arguments: &Arguments,
+    key: ManifestVerifyingKey,
+    (target, target_credential): (&Cluster, &Credential),
+) -> Result<()> {
+    let paths = [&*arguments.attach.cluster.directory, target.directory().path()];
+    let source =
+        find_volume_summary(paths.into_iter().chain(arguments.volume_key_path.as_deref()), key.volume_id)?;
+    let Genesis { release_key, min_release, .. } = &target_credential.homes()[0];
+    ensure!(
+        source.is_some() || arguments.min_release.is_some(),
+        "no file shows which builds volume {} had retired, and the new volume admits release {min_release} and later. \
+         Pass the old directory as --dir, or the newest release that it has run as --min-release",
+        key.volume_id
+    );
+    if let Some(expected) = arguments.min_release {
+        ensure!(
+            *min_release >= expected,
+            "the new volume admits release {min_release}, expected at least --min-release {expected}; create it with --enclave"
+        );
+    }
+    source.iter().try_for_each(|source| check_release(source, release_key, *min_release))
 }
 
 fn explain_error(error: &MigrationError) -> anyhow::Error {

@@ -164,9 +164,14 @@ fn a_sector_from_before_a_power_cut_refuses_until_it_is_accepted() {
         shell.wait_for_status(DEFAULT_DIRECTORY, |status| {
             iter_members(status).all(|member| member["state"] != "voter")
         });
+        // A first attempt has ended before its restore.
+        shell.run("ramvault volume-key >old-volume.pub; ramvault down --lost old-volume.pub --yes");
+        shell.run("ramvault create --restore-from old-volume.pub --arrays 1 --sectors 4096");
         assert_contains(&shell.paste("Replace the volume"), "4,096 unverified sectors, and 0 lost ones");
+        let block = shell.get_last_script();
         assert_contains(&shell.run("ramvault read 7 || true"), "error: unverified");
         shell.paste("Verify the sectors");
+        assert_contains(&shell.run(&format!("{{\n{block}}} || true")), "has already activated");
         assert_contains(&shell.run("ramvault read 7"), "counter=7");
         assert_contains(&shell.run("ramvault read 8 || true"), "error: unverified");
         shell.paste_from(THREE_ZONES, "Clean up");

@@ -109,6 +109,10 @@ impl Shell {
         self.read_last_output()
     }
 
+    pub fn get_last_script(&self) -> String {
+        self.scripts.last().unwrap().clone()
+    }
+
     fn read_last_output(&self) -> String {
         let path = self.directory.join(format!("{}.output", self.scripts.len().saturating_sub(1)));
         String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).replace('\0', "")

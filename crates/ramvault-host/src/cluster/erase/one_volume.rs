@@ -58,7 +58,7 @@ impl Cluster {
                 ensure!(is_forced, "--all checks no volume for a signer or a migration, so it needs --force");
                 return self.erase_deployment(|_| true, None);
             }
-            EraseScope::DirectoryVolume => self.find_own_volume()?,
+            EraseScope::DirectoryVolume | EraseScope::LostVolume => self.find_own_volume()?,
             EraseScope::Volume(name) => {
                 let volume =
                     self.get_layout().list_volumes().into_iter().find(|volume| volume.get_name() == *name);

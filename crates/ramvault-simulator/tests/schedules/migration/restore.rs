@@ -1,20 +1,24 @@
 //! A backup's sector serves only after a version proof or an acceptance, and a restored volume only when it is whole.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use ramvault_protocol::Lifecycle;
-use ramvault_protocol::migration::{Attachment, MigrationError, Restore};
+use ramvault_protocol::migration::{Attachment, MigrationError, Restore, Step};
 use ramvault_protocol::volume::{
     Acceptance, CopyOutcome, Corruption, InvalidArgument, LostSector, OfferMode, Operation, Outcome,
-    ScanItem, ScanValue, SectorContent, SectorValue, SnapshotCommand, UpdateDecision, VolumeError,
-    VolumeVersion,
+    ScanItem, ScanValue, SectorContent, SectorValue, SnapshotCommand, UpdateDecision, VolumeConfig,
+    VolumeError, VolumeVersion,
 };
 
 use super::lost_home::{list_home_sectors, lose_array};
 use super::lost_sectors::corrupt_sector;
-use super::refusals::write_back;
+use super::refusals::{list_members, write_back};
 use super::simulation::{ProcessId, ResultCell, VolumeShape};
-use super::testbed::{CAPACITY, MigrationResult, SOURCE, SimulatedEnvironment, Testbed, create_migration};
+use super::testbed::{
+    CAPACITY, MigrationResult, RunningMigration, SOURCE, SimulatedEnvironment, Testbed, create_migration,
+};
 use super::{TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
 
@@ -120,6 +124,11 @@ fn create_loss(sector: u64, version: Option<VolumeVersion>) -> Result<SectorValu
     Err(VolumeError::Corrupt(Corruption::LostSector(LostSector { sector, version })))
 }
 
+/// Returns the `was_complete` of a restore with a newer backup, after one that has or has not activated the target.
+fn get_second_result(was_activated: bool) -> Result<bool, MigrationError<VolumeError>> {
+    if was_activated { Err(MigrationError::DifferentBackup { sector: 0 }) } else { Ok(false) }
+}
+
 /// The second restore has a newer backup, so a mixture of both would show.
 #[test]
 fn a_restore_that_is_interrupted_at_any_step_serves_nothing_or_one_whole_backup() {
@@ -141,7 +150,12 @@ fn a_restore_that_is_interrupted_at_any_step_serves_nothing_or_one_whole_backup(
                 Err(VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { .. }))
             ));
         }
-        assert_eq!(run_restore(&mut testbed, target, &new_backup).unwrap().was_complete, was_complete);
+        let report = run_restore(&mut testbed, target, &new_backup);
+        assert_eq!(report.map(|report| report.was_complete), get_second_result(was_complete));
+        if was_complete {
+            let report = run_restore(&mut testbed, target, &old_backup).unwrap();
+            assert_eq!((report.was_complete, report.unverified_count), (true, CAPACITY + 1));
+        }
         let expected = list_unverified_values(if was_complete { &old_backup } else { &new_backup });
         assert_eq!(inspect_sectors(&mut testbed, target), Ok(expected), "after {step_count} steps");
         if result.borrow().is_some() {
@@ -159,14 +173,17 @@ fn a_paused_restore_changes_nothing_after_a_later_one() {
         let (new_backup, target) = (take_backup(&mut testbed), create_restore_target(&mut testbed));
         let (process, result) = start_restore(&mut testbed, target, &old_backup);
         (0..step_count).for_each(|_| testbed.run_step());
-        let report = testbed.pause_during(process, |testbed| {
+        let was_complete = testbed.pause_during(process, |testbed| {
             testbed.run_for(SETTLING_TIME);
-            run_restore(testbed, target, &new_backup).unwrap()
+            let was_complete = testbed.get_lifecycles(target).last() == Some(&Lifecycle::Active);
+            let report = run_restore(testbed, target, &new_backup);
+            assert_eq!(report.map(|report| report.was_complete), get_second_result(was_complete));
+            was_complete
         });
         testbed.wait_for_result(&result).ok();
-        let expected = list_unverified_values(if report.was_complete { &old_backup } else { &new_backup });
+        let expected = list_unverified_values(if was_complete { &old_backup } else { &new_backup });
         assert_eq!(inspect_sectors(&mut testbed, target), Ok(expected), "after {step_count} steps");
-        if report.was_complete {
+        if was_complete {
             return;
         }
     }
@@ -260,4 +277,98 @@ fn a_migration_takes_from_a_backup_only_what_the_source_has_lost() {
         false => Ok(current.get_value(sector)),
     });
     assert_eq!(inspect_sectors(&mut testbed, TARGET), Ok(expected.collect()));
+}
+
+fn start_migration_with_backup(testbed: &mut Testbed, backup: &Backup) -> RunningMigration {
+    let (migration, items) = (create_migration(&testbed.simulation.borrow(), TARGET), backup.items.clone());
+    let step = Rc::<RefCell<_>>::default();
+    let environment_step = step.clone();
+    let (process, result) = testbed.spawn(async move |process| {
+        let environment = SimulatedEnvironment { process, target: TARGET, step: environment_step };
+        migration.run_with_backup(&environment, &[], Some(&mut std::iter::once(Ok(items)))).await
+    });
+    RunningMigration { process, result, step }
+}
+
+#[test]
+fn a_repeated_migration_imports_its_own_backup_or_fails() {
+    let mut testbed = start_testbed(1, 1, 0);
+    let old_backup = take_backup(&mut testbed);
+    write_back(&mut testbed);
+    let new_backup = take_backup(&mut testbed);
+    lose_array(&mut testbed, SOURCE, 0);
+    testbed.run_for(SETTLING_TIME);
+    let first = start_migration_with_backup(&mut testbed, &old_backup);
+    testbed.wait_until("the source has retired", |_| *first.step.borrow() == Some(Step::Activate));
+    testbed.kill(first.process);
+
+    let second = start_migration_with_backup(&mut testbed, &new_backup);
+    testbed.wait_for_result(&second.result).unwrap();
+    let third = start_migration_with_backup(&mut testbed, &old_backup);
+    assert_eq!(testbed.wait_for_result(&third.result), Err(MigrationError::UnusedBackup));
+    let values = inspect_sectors(&mut testbed, TARGET).unwrap();
+    for sector in list_home_sectors(&testbed, SOURCE, 0) {
+        assert_eq!(values[sector as usize], Ok(new_backup.get_value(sector).into_unverified()));
+    }
+}
+
+#[test]
+fn a_retirement_does_not_wait_for_a_lost_home() {
+    let mut testbed = start_testbed(1, 1, 0);
+    let backup = take_backup(&mut testbed);
+    lose_array(&mut testbed, SOURCE, 0);
+    testbed.run_for(SETTLING_TIME);
+    let migration = start_migration_with_backup(&mut testbed, &backup);
+    testbed.wait_until("the retirement starts", |_| *migration.step.borrow() == Some(Step::Retire));
+    let timeout_end = testbed.get_time() + VolumeConfig::default().operation_timeout;
+    testbed.wait_for_result(&migration.result).unwrap();
+    assert!(testbed.get_time() < timeout_end, "the retirement ended by its timeout");
+    assert!(matches!(
+        testbed.get_lifecycles(SOURCE)[1..],
+        [Lifecycle::Retired { .. }, Lifecycle::Retired { .. }]
+    ));
+}
+
+#[test]
+fn two_restores_of_one_backup_give_no_version_two_values() {
+    let mut testbed = start_testbed(1, 0, 0);
+    let backup = take_backup(&mut testbed);
+    let versions = [(); 2].map(|()| {
+        let target = create_restore_target(&mut testbed);
+        run_restore(&mut testbed, target, &backup).unwrap();
+        let acceptance = Acceptance { sector: 0, expected_version: None, decision: UpdateDecision::Keep };
+        run_operation(&mut testbed, target, Operation::Accept(acceptance.into())).unwrap()
+    });
+    assert_ne!(versions[0], versions[1]);
+}
+
+#[test]
+fn a_restore_fails_once_a_signer_has_changed_its_target() {
+    let mut testbed = start_testbed(1, 0, 0);
+    let (backup, target) = (take_backup(&mut testbed), create_restore_target(&mut testbed));
+    run_restore(&mut testbed, target, &backup).unwrap();
+    let acceptance = Acceptance { sector: 2, expected_version: None, decision: UpdateDecision::Keep };
+    run_operation(&mut testbed, target, Operation::Accept(acceptance.into())).unwrap();
+    let expected = inspect_sectors(&mut testbed, target);
+    assert_eq!(
+        run_restore(&mut testbed, target, &backup),
+        Err(MigrationError::DifferentBackup { sector: 2 })
+    );
+    assert_eq!(inspect_sectors(&mut testbed, target), expected);
+}
+
+/// No fix is possible (`journal/bugs/hidden-volume-serves-beside-its-restored-copy.md`).
+#[test]
+#[should_panic(expected = "the old volume serves beside its restored copy")]
+fn a_volume_that_was_hidden_during_its_restore_serves_no_more() {
+    let mut testbed = start_testbed(1, 0, 0);
+    let (backup, target) = (take_backup(&mut testbed), create_restore_target(&mut testbed));
+    let members = Vec::from_iter((0..3).flat_map(|array| list_members(&testbed, SOURCE, array)));
+    let rule =
+        testbed.simulation.borrow_mut().cluster.drop_messages(move |envelope| {
+            members.contains(&envelope.to) != members.contains(&envelope.from)
+        });
+    run_restore(&mut testbed, target, &backup).unwrap();
+    testbed.simulation.borrow_mut().cluster.remove_rule(rule);
+    assert!(testbed.spend_all(SOURCE).is_err(), "the old volume serves beside its restored copy");
 }

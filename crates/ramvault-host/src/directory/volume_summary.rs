@@ -1,0 +1,93 @@
+//! What a restore must know of a volume whose layout is deleted: its public key, its size and its release.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use ramvault::{Credential, ManifestVerifyingKey};
+use ramvault_channel::ReleaseCertificate;
+use ramvault_protocol::VolumeId;
+use serde::{Deserialize, Serialize};
+
+use super::ClusterDirectory;
+use crate::files::{find_json, save_json_with_checksum, write_atomically};
+use crate::{Layout, VolumeEntry};
+
+/// The content of `keys/volume-ID.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VolumeSummary {
+    pub capacity: u64,
+    /// Release numbers of different keys are unrelated.
+    pub release_key: [u8; 32],
+    /// The newest build of the deployment. No array's `min_release` is above its release.
+    pub certificate: ReleaseCertificate,
+}
+
+impl Layout {
+    /// Also finds an erased volume.
+    pub fn find_volume_summary(&self, id: VolumeId) -> Option<VolumeSummary> {
+        let volume = self.find_volume(id.0)?;
+        let certificates = self.iter_members().map(|(_, member)| &member.certificate);
+        Some(VolumeSummary {
+            capacity: volume.capacity,
+            release_key: self.arrays[volume.arrays.start].genesis.release_key,
+            certificate: certificates.max_by_key(|certificate| certificate.release)?.clone(),
+        })
+    }
+
+    /// Returns the key that verifies the backups of `volume`.
+    pub fn get_volume_key(&self, volume: &VolumeEntry) -> ManifestVerifyingKey {
+        let public_key = self.arrays[volume.arrays.start].genesis.credential_key;
+        ManifestVerifyingKey { volume_id: VolumeId(volume.id), public_key }
+    }
+}
+
+impl ClusterDirectory {
+    /// Returns the files with the public keys of erased volumes, which still verify their backups.
+    pub fn list_volume_key_paths(&self) -> Vec<PathBuf> {
+        let entries = self.0.join("keys").read_dir().into_iter().flatten().flatten();
+        let is_volume_key = |name: &str| name.starts_with("volume-") && name.ends_with(".pub");
+        entries
+            .filter(|entry| entry.file_name().to_str().is_some_and(is_volume_key))
+            .map(|entry| entry.path())
+            .collect()
+    }
+
+    fn get_summary_path(&self, id: VolumeId) -> PathBuf {
+        self.0.join(format!("keys/volume-{id}.json"))
+    }
+
+    fn write_volume_key(&self, key: ManifestVerifyingKey) -> Result<()> {
+        let path = self.get_summary_path(key.volume_id).with_extension("pub");
+        write_atomically(&path, format!("{key}\n").as_bytes(), 0o644)
+    }
+
+    pub(super) fn save_volume_key(&self) -> Result<()> {
+        self.write_volume_key(
+            Credential::load(self.get_credential_path())?.get_manifest_key().get_verifying_key(),
+        )
+    }
+
+    fn find_saved_layout(&self) -> Result<Option<Layout>> {
+        let path = self.get_layout_path();
+        path.exists().then(|| Layout::load(&path)).transpose()
+    }
+
+    /// Saves the key and the summary of the directory's volume, if `layout.json` has it.
+    pub(super) fn save_volume_summary(&self) -> Result<()> {
+        let Some(layout) = self.find_saved_layout()? else { return Ok(()) };
+        let id = self.load_volume_selection()?.select_id(&layout);
+        let Some(volume) = id.and_then(|id| layout.find_volume(id)) else { return Ok(()) };
+        self.write_volume_key(layout.get_volume_key(&volume))?;
+        let summary = self.find_volume_summary(VolumeId(volume.id))?;
+        summary.iter().try_for_each(|summary| {
+            save_json_with_checksum(&self.get_summary_path(VolumeId(volume.id)), summary, 0o644)
+        })
+    }
+
+    /// Returns the summary with the newest release, of those in `layout.json` and in `keys`. It contacts no host.
+    pub fn find_volume_summary(&self, id: VolumeId) -> Result<Option<VolumeSummary>> {
+        let current = self.find_saved_layout()?.and_then(|layout| layout.find_volume_summary(id));
+        let summaries = current.into_iter().chain(find_json::<VolumeSummary>(&self.get_summary_path(id))?);
+        Ok(summaries.max_by_key(|summary| summary.certificate.release))
+    }
+}

@@ -1,0 +1,51 @@
+//! Reads the sectors of a retired volume, whose successor may be lost.
+
+use ramvault_protocol::migration::{Environment, Side};
+use ramvault_protocol::volume::{ArraySurvey, AttachCondition};
+
+use crate::migration::Volumes;
+use crate::{Addresses, Credential, Error, InvalidArgument, Lifecycle, Options, Snapshot, Volume};
+
+/// An attachment that can only take snapshots. They have the state at the retirement, and lack every write to the
+/// successor, so import them only as [unverified](crate::restore_volume).
+#[derive(Debug)]
+pub struct RetiredVolume(Volume);
+
+impl RetiredVolume {
+    /// Fences no signer, but can interrupt a migration from this volume, which a repetition continues.
+    ///
+    /// It fails with [`InvalidArgument::InactiveVolume`] and the actual lifecycle, unless the volume is retired.
+    pub async fn attach(
+        credential: &Credential,
+        addresses: &Addresses,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let volumes = Volumes {
+            source: None,
+            target: (credential, addresses),
+            options,
+            drivers: Default::default(),
+            report_progress: &|_, _, _| (),
+        };
+        let arrays = volumes.probe(Side::Target).await?;
+        let ArraySurvey { lifecycle, .. } = arrays.last().expect("the cache array is last").clone()?;
+        if !matches!(lifecycle, Lifecycle::Retired { .. }) {
+            return Err(Error::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }));
+        }
+        let condition = AttachCondition {
+            epoch: arrays.iter().flatten().map(|array| array.epoch).fold(0, u32::max).saturating_add(1),
+            lifecycles: arrays.iter().map(|array| Some(array.as_ref().ok()?.lifecycle)).collect(),
+        };
+        Ok(Self(volumes.attach(Side::Target, condition).await?.0))
+    }
+
+    /// See [`Volume::snapshot`].
+    pub async fn snapshot(&self) -> Result<Snapshot, Error> {
+        self.0.snapshot().await
+    }
+
+    /// Ends the attachment.
+    pub async fn close(&self) -> Result<(), Error> {
+        self.0.close().await
+    }
+}
