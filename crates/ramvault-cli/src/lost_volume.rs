@@ -73,9 +73,12 @@ impl Observation {
 /// itself, or a copy that migrations and restores have made.
 pub fn check_no_copy_serves(clusters: &[&Cluster], source: VolumeId, target: VolumeId) -> Result<()> {
     let observations = Vec::from_iter(clusters.iter().map(|cluster| Observation::collect(cluster)));
-    let volumes = Vec::from_iter(observations.iter().flat_map(|observation| {
+    let mut volumes = Vec::from_iter(observations.iter().flat_map(|observation| {
         observation.layout.list_volumes().into_iter().map(move |volume| (observation, volume))
     }));
+    // Two directories of one deployment list the same volumes.
+    volumes.sort_by_key(|(observation, volume)| (volume.id.0, !observation.can_serve(volume, 0)));
+    volumes.dedup_by_key(|(_, volume)| volume.id);
     // Each with whether its predecessor has retired, so that a migration can activate it.
     let mut pending = vec![(source, false)];
     while let Some((id, is_successor)) = pending.pop() {
