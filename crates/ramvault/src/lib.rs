@@ -90,7 +90,9 @@ pub use migration::{
 pub use online_migration::{OnlineMigrationReport, OnlineMigrationSpec};
 pub use operation::Operation;
 pub use options::Options;
-pub use restore::{BackupItems, RestoreSpec, migrate_with_backup, restore_volume};
+pub use restore::{
+    BackupItems, RestoreSpec, migrate_with_backup, replace_target_with_backup, restore_volume,
+};
 pub use retired_volume::RetiredVolume;
 pub use sector::{BatchWrite, Sector, SectorState};
 pub use snapshot::{Scan, ScanItem, ScanValue, Snapshot};

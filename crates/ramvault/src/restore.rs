@@ -91,12 +91,23 @@ pub fn restore_volume(
 /// Like [`migrate_unused_volume`](crate::migrate_unused_volume), but gives up every sector that the source has lost,
 /// and imports the backup's copy of it as [unverified](Sector::is_unverified).
 ///
-/// If an earlier call has completed the migration, it fails with [`UnusedBackup`](migration::MigrationError::UnusedBackup).
+/// If an earlier call has activated the target, this one fails unless the backup gives the same sectors.
 pub fn migrate_with_backup(
     spec: &MigrationSpec<'_>,
     items: BackupItems<'_>,
 ) -> Result<MigrationReport, MigrationError> {
-    run_migration(spec, &[], false, Some(&mut convert_items(items)))
+    replace_target_with_backup(spec, &[], false, items)
+}
+
+/// Like [`migrate_with_backup`], with the `failed_targets` of [`replace_migration_target`](crate::replace_migration_target),
+/// which may be empty. With `may_fence_signer`, a connected signer does not stop the copy.
+pub fn replace_target_with_backup(
+    spec: &MigrationSpec<'_>,
+    failed_targets: &[(&Credential, &Addresses)],
+    may_fence_signer: bool,
+    items: BackupItems<'_>,
+) -> Result<MigrationReport, MigrationError> {
+    run_migration(spec, failed_targets, may_fence_signer, Some(&mut convert_items(items)))
 }
 
 fn convert_items(items: BackupItems<'_>) -> impl Iterator<Item = migration::BackupBatch> {

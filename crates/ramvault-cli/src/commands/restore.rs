@@ -35,8 +35,12 @@ pub struct Arguments {
     #[arg(long = "to", value_name = "NEW")]
     target_directory: Option<PathBuf>,
 
-    /// Verify the backup against this credential or output of `volume-key`, instead of the key of the volume in --dir. In
-    /// place, it may be that of the volume from which a migration has filled this one
+    /// As in `migrate`: the volume that the retired source names, if it lost an array before it served
+    #[arg(long = "failed-target", value_name = "DIR", requires = "target_directory")]
+    failed_directories: Vec<PathBuf>,
+
+    /// Verify the backup against this credential or output of `volume-key`, instead of the key of the volume in --dir. It
+    /// may be that of the volume from which a migration has filled this one
     #[arg(long = "volume-key", value_name = "FILE")]
     volume_key_path: Option<PathBuf>,
 

@@ -14,7 +14,7 @@ pub(super) fn format_array_errors(status: &ClusterStatus) -> impl Iterator<Item 
             ArrayState::Unavailable,
             "no host saw enough members exit, so they may return. Restart nothing, and restore the network or wait \
              for the refills. Otherwise first make sure that their machines are off or have rebooted, and then run \
-             `ramvault recover --all`",
+             `ramvault recover --all`. If too few members remain for that, as after a power cut, restore a backup",
         ),
     ];
     advice.into_iter().filter_map(|(state, advice)| {

@@ -279,7 +279,7 @@ fn the_sectors_of_a_lost_home_are_listed_and_given_up_only_on_request() {
 }
 
 /// Migrates online, and panics between the retirement and the activation.
-fn crash_before_activation(signer: Volume, target: &TestCluster) {
+pub fn crash_before_activation(signer: Volume, target: &TestCluster) {
     let (credential, addresses) =
         (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
     let report_progress = |step, _, _| assert!(step != ramvault::MigrationStep::Activate);

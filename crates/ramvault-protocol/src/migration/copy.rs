@@ -24,6 +24,8 @@ pub(super) struct Comparison<'a, E: Environment> {
     pub was_verified: bool,
     /// Set if a backup will replace the lost sectors.
     pub lost_sectors: Option<&'a mut LostSectors>,
+    /// Whether that backup also replaces the target's unverified copies of them, which may be from another one.
+    pub replaces_unverified: bool,
     step: Step,
     report: MigrationReport,
     /// For a batch of an online migration, the first value that was read of each unfinished sector. Reading
@@ -52,6 +54,7 @@ impl<'a, E: Environment> Comparison<'a, E> {
             target,
             was_verified: false,
             lost_sectors: None,
+            replaces_unverified: false,
             step: Step::Copy,
             report: MigrationReport::default(),
             snapshot: None,
@@ -181,9 +184,7 @@ impl<'a, E: Environment> Comparison<'a, E> {
     fn is_current_copy(&self, copy: &SectorValue, failure: &Failure) -> bool {
         let has_lost_version = copy.version != VolumeVersion::UNWRITTEN
             && failure.get_lost_value().is_some_and(|lost| lost.version == copy.version);
-        // An interrupted call may have imported it from another backup.
-        let is_from_backup =
-            self.lost_sectors.is_some() && matches!(copy.content, SectorContent::Unverified(_));
+        let is_from_backup = self.replaces_unverified && matches!(copy.content, SectorContent::Unverified(_));
         copy.content != SectorContent::Lost
             && !is_from_backup
             && failure.get_finality() > 0

@@ -80,15 +80,12 @@ pub enum MigrationError<E> {
     SourceNotUpgraded,
     #[error("the target was not created to restore a backup of volume {backup_volume}")]
     NoRestoreTarget { backup_volume: VolumeId },
-    /// Permanent. The call has changed no sector.
+    /// Permanent. The call has imported nothing.
     #[error(
-        "an earlier restore has activated the target, and its sector {sector} differs from this backup: that restore \
-         had another backup, or a signer has changed the sector since"
+        "an earlier call has activated the target, whose sector {sector} differs from what this backup gives: that call \
+         had another backup or none, or the sector has changed since"
     )]
     DifferentBackup { sector: u64 },
-    /// The source is retired, and the target is active.
-    #[error("an earlier migration has completed the target, so this backup was not used")]
-    UnusedBackup,
     #[error("the backup cannot be read: {0}")]
     InvalidBackup(String),
     /// Permanent: every call with the same volumes fails.

@@ -14,6 +14,7 @@ mod failure;
 mod interface;
 mod online;
 mod plan;
+mod repetition;
 mod replacement;
 mod restore;
 mod unreadable;
@@ -30,6 +31,7 @@ pub use self::error::{MigrationError, Side};
 pub use self::failure::Failure;
 pub use self::interface::{Attachment, Environment, Step};
 pub use self::online::OnlineMigration;
+use self::plan::Plan;
 pub use self::replacement::FailedTarget;
 pub use self::restore::Restore;
 use crate::volume::{ArrayName, AttachCondition, ExportCommand, HomeLocation, SectorContent, VolumeLayout};
@@ -116,28 +118,31 @@ impl Migration {
     }
 
     /// Like `replace_targets`. With a `backup`, it gives up every sector that the source has lost, and imports the
-    /// backup's copy as unverified. Nothing shows which backup an earlier call has imported, so a migration that such a
-    /// call has completed fails with `UnusedBackup`.
+    /// backup's copy as unverified. If an earlier call has activated the target, it fails unless this backup gives the
+    /// same sectors.
     pub async fn run_with_backup<E: Environment>(
         &self,
         environment: &E,
         failed_targets: &[FailedTarget<E>],
-        backup: Option<BackupItems<'_>>,
+        mut backup: Option<BackupItems<'_>>,
     ) -> Result<MigrationReport, E> {
-        let has_backup = backup.is_some();
-        let report = self.complete_migration(environment, failed_targets, backup).await?;
-        if has_backup && report.was_complete { Err(MigrationError::UnusedBackup) } else { Ok(report) }
+        let report = match self.create_plan(environment, failed_targets).await? {
+            Some(plan) => self.run_plan(environment, plan, &mut backup).await?,
+            None => MigrationReport { was_complete: true, ..MigrationReport::default() },
+        };
+        match backup {
+            Some(unused_items) => self.compare_completed_migration(environment, unused_items).await,
+            None => Ok(report),
+        }
     }
 
-    async fn complete_migration<E: Environment>(
+    /// Takes the `backup`, unless an earlier call has imported one into a target that may have served since.
+    async fn run_plan<E: Environment>(
         &self,
         environment: &E,
-        failed_targets: &[FailedTarget<E>],
-        backup: Option<BackupItems<'_>>,
+        plan: Plan<'_, E>,
+        backup: &mut Option<BackupItems<'_>>,
     ) -> Result<MigrationReport, E> {
-        let Some(plan) = self.create_plan(environment, failed_targets).await? else {
-            return Ok(MigrationReport { was_complete: true, ..MigrationReport::default() });
-        };
         // No signer has written a sector of a home that is still importing, not even to a line.
         let is_importing = |location: HomeLocation| {
             matches!(plan.target.lifecycles[location.home], Some(Lifecycle::Importing { .. }))
@@ -154,8 +159,9 @@ impl Migration {
         let mut comparison = Comparison::new(self, environment, &source, &target);
         comparison.was_verified = plan.was_verified;
         comparison.lost_sectors = backup.is_some().then_some(&mut lost);
+        comparison.replaces_unverified = backup.is_some() && !plan.is_partly_active;
         let mut report = comparison.compare_sectors(sectors).await?;
-        if let Some(items) = backup {
+        if let Some(items) = backup.take_if(|_| !plan.is_partly_active) {
             let imported =
                 self.import_backup(environment, &target, items, lost.sectors, lost.written_sectors).await?;
             report.lost_count = imported.lost_count;

@@ -35,6 +35,10 @@ impl<E> VolumeSurvey<E> {
         self.arrays.iter().flatten()
     }
 
+    pub fn has_connected_owner(&self) -> bool {
+        self.iter_arrays().any(|array| array.is_owner_connected)
+    }
+
     pub fn get_max_epoch(&self) -> Epoch {
         self.iter_arrays().map(|array| array.epoch).max().unwrap_or(0)
     }

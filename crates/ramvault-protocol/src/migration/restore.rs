@@ -3,12 +3,11 @@
 //! Like a migration's target, it is `Importing` from its genesis on, and only the attachment that has written every
 //! sector can activate it. An interrupted restore therefore serves nothing, and the next one starts again.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::backup::BackupValues;
 use super::{
-    Attachment, BackupItems, Environment, Migration, MigrationError, MigrationReport, Result, Side, Step,
+    BackupItems, Environment, Migration, MigrationError, MigrationReport, Result, Side, Step,
     VolumeDescription,
 };
 use crate::sector_set::SectorSet;
@@ -80,9 +79,9 @@ impl Restore {
         let target = migration.attach(environment, Side::Target, &self.target, condition).await?;
         let activate_target =
             || migration.change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active);
-        let mut sectors = SectorSet::default();
-        (0..capacity as u32).for_each(|sector| _ = sectors.insert(SectorIndex(sector)));
         if !was_complete {
+            let mut sectors = SectorSet::default();
+            (0..capacity as u32).for_each(|sector| _ = sectors.insert(SectorIndex(sector)));
             let report =
                 migration.import_backup(environment, &target, items, sectors, SectorSet::default()).await?;
             migration.wait_for_target_homes(environment, &target).await?;
@@ -91,37 +90,6 @@ impl Restore {
         if !is_active {
             activate_target().await?;
         }
-        let values = BackupValues::new(items, sectors, SectorSet::default());
-        migration.compare_backup(environment, &target, values).await
-    }
-}
-
-impl Migration {
-    /// No record names the backup that an earlier call has imported, so only equal sectors prove that it is this one.
-    async fn compare_backup<E: Environment>(
-        &self,
-        environment: &E,
-        target: &E::Attachment,
-        values: BackupValues<'_>,
-    ) -> Result<MigrationReport, E> {
-        let mut report = MigrationReport { was_complete: true, ..MigrationReport::default() };
-        let mut new_reads =
-            values.map(|item| item.map(|(sector, value)| (sector, value, target.read(sector))));
-        let mut reads = VecDeque::from_iter(new_reads.by_ref().take(self.window));
-        for index in 0.. {
-            if index % self.window as u64 == 0 {
-                environment.report_progress(Step::Verify, index, self.target.layout.capacity());
-            }
-            let Some(item) = reads.pop_front() else { break };
-            let (sector, expected, read) = item.map_err(MigrationError::InvalidBackup)?;
-            let actual = read.await.or_else(|cause| E::classify_error(&cause).get_lost_value().ok_or(cause));
-            if actual.map_err(|cause| self.create_error::<E>(&self.target, Step::Verify, cause))? != expected
-            {
-                return Err(MigrationError::DifferentBackup { sector });
-            }
-            report.count_sector(&expected.content);
-            reads.extend(new_reads.next());
-        }
-        Ok(report)
+        migration.compare_backup(environment, &target, None, items).await
     }
 }

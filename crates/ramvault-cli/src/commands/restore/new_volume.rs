@@ -6,18 +6,19 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::HumanCount;
 use ramvault::{
     Credential, Genesis, ManifestVerifyingKey, MigrationError, MigrationReport, MigrationSpec, RestoreSpec,
-    migrate_with_backup, restore_volume,
+    replace_target_with_backup, restore_volume,
 };
 use ramvault_backup::BackupReader;
 use ramvault_host::Cluster;
 use serde_json::json;
 
 use super::{Arguments, Outcome, verify_parts};
-use crate::arguments::{AttachArguments, ClusterArguments};
+use crate::arguments::ClusterArguments;
 use crate::commands::migrate::{ATTACH_TIMEOUT, create_progress_reporter};
 use crate::lost_volume::check_no_copy_serves;
 use crate::output::confirm_action;
 use crate::retired_releases::{check_migration_release, check_release, find_volume_summary};
+use crate::volume_key::load_volume_key;
 
 pub(super) fn restore_to_volume(
     arguments: &Arguments,
@@ -30,8 +31,10 @@ pub(super) fn restore_to_volume(
     let target_credential = target.load_credential()?;
     let (import_source, shown_path) =
         (target_credential.homes()[0].import_source, target_directory.display());
-    let (mode, report) = if import_source == Some(key.volume_id) {
-        ("migration", migrate_source(&arguments.attach, (&target, &target_credential), reader)?)
+    let source_id =
+        load_volume_key(&arguments.attach.cluster.directory).map_or(key.volume_id, |key| key.volume_id);
+    let (mode, report) = if [key.volume_id, source_id].map(Some).contains(&import_source) {
+        ("migration", migrate_source(arguments, (&target, &target_credential), reader)?)
     } else if import_source == Some(key.volume_id.derive_restore_id()) {
         ("total_loss", restore_every_sector(arguments, key, (&target, &target_credential), reader)?)
     } else {
@@ -64,16 +67,18 @@ pub(super) fn restore_to_volume(
 }
 
 fn migrate_source(
-    source_arguments: &AttachArguments,
+    arguments: &Arguments,
     (target, target_credential): (&Cluster, &Credential),
     reader: &BackupReader,
 ) -> Result<MigrationReport> {
     const TOTAL_LOSS_ADVICE: &str =
         "If the old volume is lost, create the new one with --restore-from instead";
+    let source_arguments = &arguments.attach;
     let source =
         source_arguments.cluster.open().map_err(|error| anyhow!("{error:#}\n{TOTAL_LOSS_ADVICE}"))?;
     let source_credential = source.load_credential()?;
-    reader.check_volume(source_credential.compute_volume_id())?;
+    reader
+        .check_lineage(source_credential.compute_volume_id(), source_credential.homes()[0].import_source)?;
     verify_parts(reader)?;
     source_arguments.check_signer(&source).map_err(|error| anyhow!("{error:#}\n{TOTAL_LOSS_ADVICE}"))?;
     source.record_started_migration()?;
@@ -87,25 +92,38 @@ fn migrate_source(
         attach_timeout: ATTACH_TIMEOUT,
         report_progress: &create_progress_reporter(),
     };
-    let result = migrate_with_backup(&spec, &mut reader.read_sectors()?.iter_items());
-    if let Ok(_) | Err(MigrationError::UnusedBackup) = result {
-        source
-            .record_finished_migration()
+    let failed_targets: Vec<_> =
+        arguments.failed_directories.iter().map(|path| Cluster::open(path)).collect::<Result<_>>()?;
+    let failed_credentials: Vec<_> =
+        failed_targets.iter().map(Cluster::load_credential).collect::<Result<_>>()?;
+    failed_targets.iter().for_each(|failed| drop(failed.get_status()));
+    let failed_addresses = Vec::from_iter(failed_targets.iter().map(Cluster::get_addresses));
+    let result = replace_target_with_backup(
+        &spec,
+        &Vec::from_iter(failed_credentials.iter().zip(&failed_addresses)),
+        source_arguments.force,
+        &mut reader.read_sectors()?.iter_items(),
+    );
+    if let Ok(_) | Err(MigrationError::DifferentBackup { .. }) = result {
+        (failed_targets.iter().chain([&source]))
+            .try_for_each(Cluster::record_finished_migration)
             .context("the migration is complete, but `down` will need --force")?;
     }
-    let report = result.map_err(|error| match error {
+    let [source_path, target_path] = [&source, target].map(|cluster| cluster.directory().path().display());
+    result.map_err(|error| match error {
         MigrationError::LostArray { volume, .. } if volume == source_credential.compute_volume_id() => {
             anyhow!("{error}\n{TOTAL_LOSS_ADVICE}")
         }
-        MigrationError::UnusedBackup => anyhow!(
-            "{error}\nThe new volume serves. If `list-lost` names sectors there, restore them in place: pass --dir {} \
-             --volume-key {} instead of --to",
-            target.directory().path().display(),
-            source.directory().path().display()
+        MigrationError::LostArray { volume, .. } if volume == target_credential.compute_volume_id() => anyhow!(
+            "{error}\nKeep all volumes, and restore to another one. If {source_path} is retired, add --failed-target \
+             {target_path}"
+        ),
+        MigrationError::DifferentBackup { .. } => anyhow!(
+            "{error}\nThe new volume serves. If `list-lost` names sectors there, restore them in place: pass --dir \
+             {target_path} --volume-key {source_path} instead of --to"
         ),
         _ => explain_error(&error),
-    })?;
-    Ok(report)
+    })
 }
 
 fn restore_every_sector(

@@ -30,10 +30,7 @@ fn sectors_that_were_migrated_as_lost_are_restored_from_the_sources_backups() {
     migrate_volume(&source, &target);
 
     let [source_path, target_path] = [&source, &target].map(get_directory);
-    assert_refusal(
-        store.run_restore(&["--dir", source_path, "--to", target_path]),
-        "this backup was not used",
-    );
+    assert_refusal(store.run_restore(&["--dir", source_path, "--to", target_path]), "restore them in place");
     let report = store.restore(&["--dir", target_path, "--volume-key", source_path]);
     assert_eq!((&report["restored_count"], &report["lost_count"]), (&(SECTOR_COUNT - 1).into(), &1.into()));
     assert_eq!(assert_success(target.run(&["list-lost"])), b"0\n");
@@ -89,4 +86,39 @@ fn a_retired_source_is_exported_and_restored_once_its_successor_is_lost() {
     assert_eq!(block_on(volume.accept_sectors(0..SECTOR_COUNT)), Ok(SECTOR_COUNT));
     assert_sectors(&volume, 0..1, 2);
     assert_sectors(&volume, 1..SECTOR_COUNT, 1);
+}
+
+#[test]
+fn sectors_that_a_migration_gave_up_return_as_unverified_although_a_target_fails() {
+    let (first, store) = (TestCluster::start_with(&[SIZE[0], SIZE[1], LITERAL]), BackupStore::create());
+    write_sectors(&first, 0..SECTOR_COUNT, 1);
+    assert_success(store.run_export(&first));
+    first.kill_members(&Vec::from_iter((0..7).map(|slot| (0, slot))));
+    first.wait_for_status(|status| status.arrays[0].state == ArrayState::Lost);
+    let second = first.start_target(1, SECTOR_COUNT);
+    let list_path = store.get_path("sectors.txt");
+    std::fs::write(&list_path, String::from_iter((0..SECTOR_COUNT).map(|sector| format!("{sector}\n"))))
+        .unwrap();
+    assert_success(first.run(&["migrate", "--to", get_directory(&second), "--discard-sectors", &list_path]));
+
+    let [failed, third] = [(); 2].map(|()| second.start_target(1, SECTOR_COUNT));
+    crate::migration::crash_before_activation(second.attach(), &failed);
+    let [first_path, second_path, failed_path, third_path] =
+        [&first, &second, &failed, &third].map(get_directory);
+    let arguments = [
+        "--dir",
+        second_path,
+        "--volume-key",
+        first_path,
+        "--to",
+        third_path,
+        "--force",
+        "--failed-target",
+        failed_path,
+    ];
+    assert_refusal(store.run_restore(&arguments[..7]), "the source is retired");
+    assert_eq!(store.restore(&arguments)["unverified_count"], SECTOR_COUNT / 2);
+    let volume = third.attach();
+    assert_eq!(block_on(volume.accept_sectors(0..SECTOR_COUNT)), Ok(SECTOR_COUNT / 2));
+    assert_sectors(&volume, 0..SECTOR_COUNT, 1);
 }

@@ -158,4 +158,10 @@ fn a_volume_is_replaced_without_a_machine_that_does_not_boot() {
     assert_success(run_create(SHAPE[1]));
     let arguments = ["--volume-key", &key_path, "--to", get_directory(&cluster), "--yes"];
     assert_eq!(store.restore(&arguments)["unverified_count"], 100);
+
+    std::fs::write(&path, text).unwrap();
+    hosts[5].remove_state();
+    hosts[5].start();
+    assert_success(cluster.run(&["rebalance"]));
+    cluster.reopen().wait_for_status(|status| status.hosts.iter().all(|host| host.error.is_none()));
 }

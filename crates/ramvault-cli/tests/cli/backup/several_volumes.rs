@@ -65,3 +65,24 @@ fn after_a_power_cut_every_volume_of_a_deployment_is_restored() {
     let clusters = [first, second].map(TestCluster::reopen);
     clusters.iter().zip(1..).for_each(|(cluster, generation)| assert_restored_sectors(cluster, generation));
 }
+
+#[test]
+fn several_lost_volumes_are_erased_without_a_machine_that_does_not_boot() {
+    let ((first, mut hosts), store) = (start_deployment(&[]), BackupStore::create());
+    let clusters = [add_volume(&first, &SIZE), first];
+    let key_paths = ["second.pub", "first.pub"].map(|name| store.get_path(name));
+    for (cluster, path) in clusters.iter().zip(&key_paths) {
+        std::fs::write(path, assert_success(cluster.run(&["volume-key"]))).unwrap();
+    }
+    hosts[8].kill();
+    super::power_loss::reboot_hosts(&mut hosts[..8]);
+    let path = clusters[1].directory().join("hosts.toml");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().rsplit_once("[[host]]").unwrap().0)
+        .unwrap();
+
+    assert_refusal(clusters[0].run(&["down", "--yes", "--lost", &key_paths[1]]), "the directory has volume");
+    for index in [0, 0, 1, 1, 0] {
+        assert_success(clusters[index].run(&["down", "--yes", "--lost", &key_paths[index]]));
+    }
+    assert_success(clusters[1].run(&["create", SIZE[0], SIZE[1], "--restore-from", &key_paths[1]]));
+}

@@ -305,10 +305,43 @@ fn a_repeated_migration_imports_its_own_backup_or_fails() {
     let second = start_migration_with_backup(&mut testbed, &new_backup);
     testbed.wait_for_result(&second.result).unwrap();
     let third = start_migration_with_backup(&mut testbed, &old_backup);
-    assert_eq!(testbed.wait_for_result(&third.result), Err(MigrationError::UnusedBackup));
+    assert_eq!(
+        testbed.wait_for_result(&third.result),
+        Err(MigrationError::DifferentBackup { sector: list_home_sectors(&testbed, SOURCE, 0)[0] })
+    );
+    let fourth = start_migration_with_backup(&mut testbed, &new_backup);
+    assert!(testbed.wait_for_result(&fourth.result).unwrap().was_complete);
     let values = inspect_sectors(&mut testbed, TARGET).unwrap();
     for sector in list_home_sectors(&testbed, SOURCE, 0) {
         assert_eq!(values[sector as usize], Ok(new_backup.get_value(sector).into_unverified()));
+    }
+}
+
+#[test]
+fn a_migration_with_a_backup_can_be_repeated_after_any_step_of_its_activation() {
+    for step_count in (0..).step_by(11) {
+        let mut testbed = start_testbed(3, 1, step_count);
+        let backup = take_backup(&mut testbed);
+        write_back(&mut testbed);
+        lose_array(&mut testbed, SOURCE, 0);
+        testbed.run_for(SETTLING_TIME);
+        let first = start_migration_with_backup(&mut testbed, &backup);
+        testbed.wait_until("the source has retired", |_| *first.step.borrow() == Some(Step::Activate));
+        (0..step_count).for_each(|_| testbed.run_step());
+        testbed.kill(first.process);
+        testbed.run_for(SETTLING_TIME);
+
+        let second = start_migration_with_backup(&mut testbed, &backup);
+        let report = testbed.wait_for_result(&second.result).unwrap();
+        let lost_sectors = list_home_sectors(&testbed, SOURCE, 0);
+        assert_eq!(report.unverified_count, lost_sectors.len() as u64, "after {step_count} steps");
+        let values = inspect_sectors(&mut testbed, TARGET).unwrap();
+        for sector in lost_sectors {
+            assert_eq!(values[sector as usize], Ok(backup.get_value(sector).into_unverified()));
+        }
+        if first.result.borrow().is_some() {
+            return assert!(step_count > 0);
+        }
     }
 }
 
