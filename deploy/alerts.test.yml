@@ -156,3 +156,22 @@ tests:
           - {labels: '{alertname="RamvaultBackupStale", instance="lost"}', value: 1}
           - {labels: '{alertname="RamvaultBackupFailing", instance="full"}', value: 1}
           - {labels: '{alertname="RamvaultFullBackupStale", instance="full"}', value: 1}
+  - name: of three volumes with backups, one fails over with them, one without them, and one has a silent home
+    interval: 1m
+    input_series:
+      - {series: 'ramvault_member_signer_connected{volume="u"}', values: '1x300'}
+      - {series: 'ramvault_backup_enabled{volume="u", instance="first"}', values: '1x4 stale'}
+      - {series: 'ramvault_backup_enabled{volume="u", instance="second"}', values: '_x6 1x294'}
+      - {series: 'ramvault_member_signer_connected{volume="v"}', values: '1x300'}
+      - {series: 'ramvault_backup_enabled{volume="v", instance="first"}', values: '1x4 stale'}
+      - {series: 'ramvault_backup_missing_sectors{volume="w"}', values: '0 9 0x4 9x294'}
+      - {series: 'ramvault_member_signer_connected{volume="without backups"}', values: '1x300'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+      - expr: count by (alertname, volume) (ALERTS{alertstate="firing"})
+        eval_time: 4h
+        exp_samples:
+          - {labels: '{alertname="RamvaultBackupEnded", volume="v"}', value: 1}
+          - {labels: '{alertname="RamvaultBackupIncomplete", volume="w"}', value: 1}

@@ -123,6 +123,22 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Signer {{ $labels.instance }} has no recent backup, so a power cut would lose writes."
+      # A signer without backups has none of these series. After turning backups off, silence this for a week.
+      - alert: RamvaultBackupEnded
+        expr: >-
+          max by (volume) (last_over_time(ramvault_backup_enabled[7d]))
+          and max by (volume) (ramvault_member_signer_connected) == 1
+          unless max by (volume) (ramvault_backup_enabled)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Volume {{ $labels.volume }} had backups, and its signer now reports none."
+      - alert: RamvaultBackupIncomplete
+        expr: ramvault_backup_missing_sectors > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The backups of signer {{ $labels.instance }} lack {{ $value }} sectors, whose home array does not answer."
       - alert: RamvaultBackupFailing
         expr: increase(ramvault_backup_failures_total[10m]) > 0
         labels: {severity: warning}

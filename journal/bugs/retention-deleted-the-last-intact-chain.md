@@ -13,3 +13,5 @@
 **Cost.** One more read of each full backup. The kernel may answer that from its page cache, so only a dry run on a copy tests the medium.
 
 **Tests.** `retention_deletes_nothing_beside_an_altered_part_of_the_newest_chain`, `retention_keeps_what_precedes_an_altered_copy_of_a_lost_sector`, and `retention_keeps_a_later_version_with_a_lower_number`.
+
+The loop then reports the chain as not restorable, and writes a full backup: `an_altered_part_ends_the_restorable_status_until_the_next_full_backup`.

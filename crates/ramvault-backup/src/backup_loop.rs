@@ -2,20 +2,19 @@
 //!
 //! All state that outlives one interval is in the directory, so a restarted signer or a standby continues the chain.
 
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use parking_lot::Mutex;
-use ramvault::{Error, Volume};
+use ramvault::{Error, ManifestVerifyingKey, Volume, block_on};
 
 use crate::export::{Export, load_continuable_chain};
+use crate::loop_state::Shared;
 use crate::staging::delete_abandoned_directories;
-use crate::status::StatusTracker;
-use crate::{Backup, BackupError, BackupOptions, BackupStatus, Catalog, Chain, Position};
+use crate::{Backup, BackupError, BackupName, BackupOptions, BackupStatus, Catalog, Chain, Defect, Position};
 
 /// How soon the loop notices that a file of an earlier backup is gone, in intervals.
 const VERIFICATION_INTERVAL_COUNT: u32 = 12;
@@ -23,8 +22,10 @@ const VERIFICATION_INTERVAL_COUNT: u32 = 12;
 const FULL_RETRY_INTERVAL_COUNT: u32 = 12;
 /// A retired volume that has not handed over after this long counts as a failure.
 const CUTOVER_TIMEOUT: Duration = Duration::from_secs(60);
-/// Smaller increments restore in a moment, however small the full backup is.
-const MIN_REPLACED_INCREMENT_BYTES: u64 = 256 << 20;
+/// An almost empty volume would otherwise get a full backup at every write.
+const MIN_REPLACED_INCREMENT_BYTES: u64 = 1 << 20;
+/// The numbers that each epoch has for a chain in an empty directory: 15 years of increments every 5 s.
+const SEQUENCES_PER_EPOCH: u64 = 100_000_000;
 
 /// Backs up a volume on threads of its own. No call on the volume ever waits for them.
 ///
@@ -37,22 +38,14 @@ pub struct BackupLoop {
     thread: Option<JoinHandle<Result<(), BackupError>>>,
 }
 
-#[derive(Debug)]
-struct Shared {
-    options: BackupOptions,
-    status: Mutex<StatusTracker>,
-    is_cancelled: AtomicBool,
-}
-
 impl BackupLoop {
     /// Starts with an increment of the chain in the directory, or with a full backup if there is none.
     pub fn start(volume: &Volume, options: BackupOptions) -> Result<Self, BackupError> {
         options.validate()?;
-        let shared = Arc::new(Shared {
-            options,
-            status: Mutex::new(StatusTracker::new()),
-            is_cancelled: false.into(),
-        });
+        let volume_id = volume.get_manifest_key().get_verifying_key().volume_id;
+        let expected_directory =
+            (!options.may_create_directory).then(|| options.directory.join(volume_id.to_string()));
+        let shared = Arc::new(Shared::new(options, volume_id));
         let (stop_sender, stop_receiver) = crossbeam_channel::bounded(1);
         let worker = Worker {
             volume: volume.clone(),
@@ -61,6 +54,9 @@ impl BackupLoop {
             interval_count: 0,
             background_thread: None,
             next_full_interval: 0,
+            expected_directory,
+            newest_name: None,
+            has_read_failed: false,
         };
         let thread =
             thread::Builder::new().name("ramvault-backup".into()).spawn(move || worker.run(&stop_receiver));
@@ -84,6 +80,8 @@ impl BackupLoop {
 
     /// Writes a last increment, which has every write acknowledged before this call, and waits for the threads.
     /// Call it before [`Volume::close`]. Dropping the loop ends it without both.
+    ///
+    /// If a home does not answer, it publishes the other sectors, and fails with [`BackupError::Incomplete`].
     pub fn stop(mut self) -> Result<(), BackupError> {
         self.stop_sender.send(()).ok();
         let result = self.thread.take().expect("only this method takes the thread").join();
@@ -97,32 +95,21 @@ impl Drop for BackupLoop {
     }
 }
 
-impl Shared {
-    fn write_backup(&self, export: Export, snapshot_time: Instant) -> Result<Backup, BackupError> {
-        let check_cancellation =
-            |_| if self.is_cancelled.load(Relaxed) { Err(BackupError::Cancelled) } else { Ok(()) };
-        export
-            .write_backup(check_cancellation)
-            .inspect(|backup| self.status.lock().record_backup(backup, snapshot_time))
-    }
-
-    fn report_failure(&self, error: &BackupError) {
-        if !matches!(error, BackupError::Cancelled) {
-            self.status.lock().record_failure(error);
-            tracing::warn!("backup: {error}");
-        }
-    }
-}
-
 struct Worker {
     volume: Volume,
     shared: Arc<Shared>,
     /// Saves verifying every manifest at each interval.
     catalog: Option<Catalog>,
     interval_count: u32,
-    /// Writes a full backup, and applies the retention. It returns whether that succeeded.
+    /// Writes a full backup, and applies the retention. It returns whether the next one may start at once.
     background_thread: Option<JoinHandle<bool>>,
     next_full_interval: u32,
+    /// The volume's subdirectory, once it has existed.
+    expected_directory: Option<PathBuf>,
+    /// The newest backup that this thread has published in `expected_directory`.
+    newest_name: Option<BackupName>,
+    /// Whether the previous interval had an I/O error in the chain.
+    has_read_failed: bool,
 }
 
 impl Worker {
@@ -160,38 +147,62 @@ impl Worker {
             match stop_receiver.recv_timeout(delay) {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Err(BackupError::Cancelled),
-                Ok(()) => return self.run_interval(false),
+                Ok(()) => return self.write_last_backup(),
             }
         }
     }
 
+    fn write_last_backup(&mut self) -> Result<(), BackupError> {
+        self.run_interval(false)?;
+        match self.shared.status.lock().get_status().missing_count {
+            0 => Ok(()),
+            missing_count => Err(BackupError::Incomplete { missing_count }),
+        }
+    }
+
     fn run_interval(&mut self, may_start_full: bool) -> Result<(), BackupError> {
+        self.interval_count += 1;
+        match self.write_next_backup(may_start_full) {
+            Err(error) if error.is_disk_full() && self.shared.free_disk_space(self.get_key()) => {
+                self.shared.report_failure(&error);
+                self.write_next_backup(may_start_full)
+            }
+            result => result,
+        }
+    }
+
+    fn get_key(&self) -> ManifestVerifyingKey {
+        self.volume.get_manifest_key().get_verifying_key()
+    }
+
+    fn write_next_backup(&mut self, may_start_full: bool) -> Result<(), BackupError> {
         let (volume, shared) = (self.volume.clone(), Arc::clone(&self.shared));
         let key = volume.get_manifest_key();
-        self.interval_count += 1;
-        let is_current = |catalog: &Catalog| {
-            catalog.get_key() == key.get_verifying_key()
-                && !self.interval_count.is_multiple_of(VERIFICATION_INTERVAL_COUNT)
-        };
-        let mut catalog = match self.catalog.take().filter(is_current) {
-            Some(mut catalog) => catalog.refresh_names().map(|()| catalog)?,
-            None => Catalog::open(&shared.options.directory, key.get_verifying_key())?,
-        };
-        delete_abandoned_directories(&catalog.directory, volume.epoch())
-            .unwrap_or_else(|error| shared.report_failure(&error));
-        let chain = self.load_chain(&mut catalog);
+        shared.status.lock().record_volume(key.get_verifying_key().volume_id);
+        // It precedes the listing, so that the chain has the last full backup.
+        let is_background_idle = self.is_background_idle();
+        let (mut catalog, chain) = (self.open_catalog(key.get_verifying_key()))
+            .and_then(|mut catalog| {
+                self.load_chain(&mut catalog, may_start_full).map(|chain| (catalog, chain))
+            })
+            .inspect_err(|_| shared.status.lock().record_damage())?;
 
         let snapshot_time = Instant::now();
-        let export = Export::start_next(&volume, key, &mut catalog, chain.as_ref(), &shared.options)?;
+        // A silent home must delay only its own sectors.
+        let snapshot = block_on(volume.snapshot_partial())?;
+        let export = Export::start_next(snapshot, key, &mut catalog, chain.as_ref(), &shared.options)?;
         let backup = shared.write_backup(export, snapshot_time)?;
+        (self.expected_directory, self.newest_name) =
+            (Some(catalog.directory.clone()), Some(backup.manifest.get_name()));
+        catalog.is_directory_present = true;
 
-        if may_start_full && self.is_background_idle() {
+        if may_start_full && is_background_idle {
             match chain {
                 Some(chain) if self.is_full_due(&chain, &backup) => {
                     // This thread takes the snapshot, so that it precedes the next increment's.
                     let snapshot_time = Instant::now();
-                    let export = Export::start(
-                        &volume,
+                    let export = Export::from_snapshot(
+                        block_on(volume.snapshot_partial())?,
                         key,
                         &catalog,
                         Position::FullAfter(&backup),
@@ -211,41 +222,91 @@ impl Worker {
         Ok(())
     }
 
-    fn load_chain(&self, catalog: &mut Catalog) -> Option<Chain> {
-        let was_restorable = self.shared.status.lock().get_status().is_restorable;
-        let result = load_continuable_chain(catalog, &self.shared.options);
-        match &result {
-            Err(error @ (BackupError::Refused { .. } | BackupError::Io { .. })) => {
-                self.shared.report_failure(error)
-            }
-            // After a migration, the new volume has no backup yet.
-            Err(error) if was_restorable && catalog.directory.exists() => self.shared.report_failure(error),
-            _ => {}
+    fn open_catalog(&mut self, key: ManifestVerifyingKey) -> Result<Catalog, BackupError> {
+        let is_current = |catalog: &Catalog| {
+            catalog.get_key() == key && !self.interval_count.is_multiple_of(VERIFICATION_INTERVAL_COUNT)
+        };
+        let mut catalog = match self.catalog.take().filter(is_current) {
+            Some(mut catalog) => catalog.refresh_names().map(|()| catalog)?,
+            None => Catalog::open(&self.shared.options.directory, key)?,
+        };
+        self.check_directory(&catalog)?;
+        if self.shared.options.has_predecessor {
+            catalog.first_sequence = u64::from(self.volume.epoch()) * SEQUENCES_PER_EPOCH + 1;
         }
-        self.shared.status.lock().record_chain(result.as_ref().ok());
-        result.ok()
+        delete_abandoned_directories(&catalog.directory, self.volume.epoch())
+            .unwrap_or_else(|error| self.shared.report_failure(&error));
+        Ok(catalog)
+    }
+
+    /// A new directory would be below the mount point of an unmounted disk, where no restore looks.
+    fn check_directory(&mut self, catalog: &Catalog) -> Result<(), BackupError> {
+        if let Some(directory) = self.expected_directory.clone() {
+            // After a migration, the previous volume's subdirectory shows that the disk is there.
+            let is_same_volume = directory == catalog.directory;
+            if !catalog.is_directory_present && (is_same_volume || !directory.is_dir()) {
+                return Err(BackupError::VanishedDirectory { directory });
+            }
+            let newest_name = self.newest_name.take().filter(|_| is_same_volume);
+            match newest_name.filter(|name| catalog.list_names().last() < Some(name)) {
+                Some(name) => self.shared.report_failure(&catalog.refuse_backup(name, Defect::Missing)),
+                None => self.newest_name = newest_name,
+            }
+        }
+        if catalog.is_directory_present {
+            self.expected_directory = Some(catalog.directory.clone());
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if a new chain must start. One I/O error only delays the backup, if `may_wait` is set.
+    fn load_chain(&mut self, catalog: &mut Catalog, may_wait: bool) -> Result<Option<Chain>, BackupError> {
+        let shared = &self.shared;
+        catalog.check_recipients(&shared.options.recipients)?;
+        let result = load_continuable_chain(catalog, &shared.options);
+        let had_read_failed =
+            std::mem::replace(&mut self.has_read_failed, matches!(result, Err(BackupError::Io { .. })));
+        let chain = match result {
+            Err(error @ BackupError::Io { .. }) if may_wait && !had_read_failed => return Err(error),
+            Err(error @ (BackupError::Refused { .. } | BackupError::Io { .. })) => {
+                shared.report_failure(&error);
+                None
+            }
+            // A first chain, or one for new recipients, is no failure.
+            Err(error) if self.newest_name.is_some() => {
+                shared.report_failure(&error);
+                None
+            }
+            result => result.ok(),
+        };
+        let intact_chain = chain.as_ref().filter(|chain| !shared.has_altered_part(chain));
+        shared.status.lock().record_chain(intact_chain);
+        Ok(chain)
     }
 
     fn is_background_idle(&mut self) -> bool {
         if let Some(thread) = self.background_thread.take_if(|thread| thread.is_finished()) {
-            // The chain that this interval has read may lack the new full backup.
-            let delay = if thread.join().unwrap_or(false) { 1 } else { FULL_RETRY_INTERVAL_COUNT };
+            let delay = if thread.join().unwrap_or(false) { 0 } else { FULL_RETRY_INTERVAL_COUNT };
             self.next_full_interval = self.interval_count + delay;
         }
         self.background_thread.is_none()
     }
 
-    /// The size rule bounds what a restore reads to twice the volume.
+    /// The size rule bounds what a restore reads to twice the volume, and so the disk space.
     fn is_full_due(&self, chain: &Chain, increment: &Backup) -> bool {
         let (options, full) = (&self.shared.options, &chain.get_full().manifest);
         let increment_bytes: u64 =
             chain.list_increments().iter().map(|backup| backup.manifest.get_bytes()).sum();
+        // The next increment is likely as large as `increment`, which `chain` lacks.
+        let expected_bytes = increment_bytes + 2 * increment.manifest.get_bytes();
         // The count also covers a clock that was set back.
         let age = Duration::from_millis(increment.manifest.unix_time_ms.saturating_sub(full.unix_time_ms))
             .max(options.interval.saturating_mul(chain.list_increments().len() as u32));
         self.interval_count >= self.next_full_interval
             && (age >= options.full_interval
-                || increment_bytes >= full.get_bytes().max(MIN_REPLACED_INCREMENT_BYTES))
+                || full.get_age() == Duration::MAX
+                || self.shared.has_altered_part(chain)
+                || expected_bytes >= full.get_bytes().max(MIN_REPLACED_INCREMENT_BYTES))
     }
 
     fn start_background_thread(
@@ -254,17 +315,7 @@ impl Worker {
         catalog: &Catalog,
     ) -> Result<(), BackupError> {
         let (shared, key) = (Arc::clone(&self.shared), catalog.get_key());
-        let run_thread = move || {
-            (full.map(|(export, snapshot_time)| shared.write_backup(export, snapshot_time)).transpose())
-                .and_then(|_| Catalog::open(&shared.options.directory, key))
-                .and_then(|catalog| catalog.delete_old_backups(shared.options.kept_full_count))
-                .inspect_err(|error| {
-                    if !error.is_cutover() {
-                        shared.report_failure(error)
-                    }
-                })
-                .is_ok()
-        };
+        let run_thread = move || shared.write_full_and_apply_retention(full, key);
         let thread = thread::Builder::new().name("ramvault-backup".into()).spawn(run_thread);
         self.background_thread = Some(thread.map_err(BackupError::from_thread_failure)?);
         Ok(())

@@ -7,6 +7,8 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ramvault::ManifestVerifyingKey;
 use ramvault_codec::compute_digest;
@@ -16,6 +18,8 @@ use crate::part::{MAX_PART_FILE_BYTES, get_part_name};
 use crate::{BackupError, BackupName, Defect, Digest, Manifest};
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";
+/// A cancelled verification still reads this much, so that the retention of a small volume finishes at a stop.
+const MIN_VERIFIED_BYTES: usize = 256 << 20;
 
 /// A backup whose manifest is verified, and whose parts had the right sizes.
 #[derive(Debug)]
@@ -114,11 +118,18 @@ impl Chain {
     }
 
     /// Compares every part with its hash in the manifest, which needs no identity.
-    pub(crate) fn verify_digests(&self) -> Result<(), BackupError> {
-        let mut buffer = Vec::new();
-        self.0.iter().try_for_each(|backup| {
-            (0..backup.manifest.parts.len()).try_for_each(|index| backup.read_ciphertext(index, &mut buffer))
-        })
+    pub(crate) fn verify_digests(&self, is_cancelled: &AtomicBool) -> Result<(), BackupError> {
+        let (mut buffer, mut verified_bytes) = (Vec::new(), 0);
+        for backup in &self.0 {
+            for index in 0..backup.manifest.parts.len() {
+                if verified_bytes >= MIN_VERIFIED_BYTES && is_cancelled.load(Relaxed) {
+                    return Err(BackupError::Cancelled);
+                }
+                backup.read_ciphertext(index, &mut buffer)?;
+                verified_bytes += buffer.len();
+            }
+        }
+        Ok(())
     }
 
     /// Returns all its backups, oldest first.
@@ -131,6 +142,10 @@ impl Chain {
 #[derive(Clone, Debug)]
 pub struct Catalog {
     pub(crate) directory: PathBuf,
+    /// Whether `directory` existed at the last listing.
+    pub(crate) is_directory_present: bool,
+    /// The number of the first backup in an empty directory.
+    pub(crate) first_sequence: u64,
     key: ManifestVerifyingKey,
     names: BTreeSet<BackupName>,
     verified_backups: BTreeMap<BackupName, Arc<Backup>>,
@@ -160,7 +175,14 @@ impl Catalog {
     }
 
     fn open_directory(directory: PathBuf, key: ManifestVerifyingKey) -> Result<Self, BackupError> {
-        let mut catalog = Self { directory, key, names: BTreeSet::new(), verified_backups: BTreeMap::new() };
+        let mut catalog = Self {
+            directory,
+            is_directory_present: false,
+            first_sequence: 1,
+            key,
+            names: BTreeSet::new(),
+            verified_backups: BTreeMap::new(),
+        };
         catalog.refresh_names().map(|()| catalog)
     }
 
@@ -171,10 +193,11 @@ impl Catalog {
     /// Lists the directory again. It verifies no backup again.
     pub(crate) fn refresh_names(&mut self) -> Result<(), BackupError> {
         let entries = match list_entries(&self.directory) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => BTreeSet::new(),
-            result => result.map_err(BackupError::from_io(&self.directory))?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => Some(result.map_err(BackupError::from_io(&self.directory))?),
         };
-        self.names = entries.iter().filter_map(|entry| BackupName::parse(entry)).collect();
+        self.is_directory_present = entries.is_some();
+        self.names = entries.iter().flatten().filter_map(|entry| BackupName::parse(entry)).collect();
         self.verified_backups.retain(|name, _| self.names.contains(name));
         Ok(())
     }
@@ -206,7 +229,7 @@ impl Catalog {
     }
 
     pub(crate) fn get_next_sequence(&self) -> u64 {
-        self.names.last().map_or(1, |name| name.sequence + 1)
+        self.names.last().map_or(self.first_sequence, |name| name.sequence + 1)
     }
 
     /// Verifies a backup's manifest, and the sizes of its parts.
@@ -217,6 +240,10 @@ impl Catalog {
         let backup = Arc::new(Backup::load(self.directory.join(name.to_string()), name, &self.key)?);
         self.verified_backups.insert(name, Arc::clone(&backup));
         Ok(backup)
+    }
+
+    pub(crate) fn find_newest_intact_backup(&mut self) -> Option<Arc<Backup>> {
+        self.list_names().into_iter().rev().find_map(|name| self.load_backup(name).ok())
     }
 
     /// Returns the newest full backup with all later increments. It never settles for an older state.

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use ramvault::{InvalidArgument, Lifecycle, VolumeId};
+use ramvault::{InvalidArgument, Lifecycle, Version, VolumeId};
 
 /// Why a backup could not be written, read or restored.
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +25,25 @@ pub enum BackupError {
     /// `cause` concerns a backup before the newest chain. An even earlier one may have outdated states of the sectors.
     #[error("{sector_count} lost or missing sectors need an earlier backup, but {cause}")]
     BrokenFallback { sector_count: u64, cause: Box<Self> },
+    #[error(
+        "this volume has backups in {directory}. Pass the same backup options as its other signers, or --no-backups. \
+         To turn them off for good, delete {}",
+        registry_path.display()
+    )]
+    BackupsRequired { directory: String, registry_path: PathBuf },
+    #[error(
+        "a backup in {} has replaced the recipient {recipient}, whose identity may be destroyed. Restart this signer \
+         with the current recipients. To return to that one, write a backup for it with `ramvault export`",
+        directory.display()
+    )]
+    ReplacedRecipient { directory: PathBuf, recipient: String },
+    #[error(
+        "the backup directory {} is gone. Mount its disk, or create the directory to start a new chain",
+        directory.display()
+    )]
+    VanishedDirectory { directory: PathBuf },
+    #[error("it is published, but lacks {missing_count} sectors whose home arrays did not answer")]
+    Incomplete { missing_count: u64 },
     #[error("another process has published {} first", path.display())]
     Superseded { path: PathBuf },
     #[error("an online migration has changed the volume; export again")]
@@ -61,6 +80,11 @@ pub enum Defect {
     Reordered { actual_name: String },
     #[error("forked: it does not continue {other_name}")]
     Forked { other_name: String },
+    #[error(
+        "forked: another directory had a later backup of this name, with version {version}, which this copy lacks. \
+         Restore from that directory, or pass --until {last_sequence} for the older state"
+    )]
+    Shadowed { version: Version, last_sequence: u64 },
     #[error("foreign: it belongs to volume {actual}, and the credential to volume {expected}")]
     Foreign { expected: String, actual: String },
     #[error("malformed, although the signer wrote it: {0}")]
@@ -85,6 +109,11 @@ impl BackupError {
                 lifecycle: Lifecycle::Retired { successor: Some(_) }
             }))
         )
+    }
+
+    pub(crate) fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
     }
 
     /// Returns the defect of a refused backup.

@@ -12,7 +12,8 @@ use crate::{
 
 /// Each attempt waits for the volume's operation timeout.
 const MAX_SCAN_ATTEMPTS: usize = 3;
-/// An increment reads its parent's lost sectors again, up to this many. More wait for the next full backup.
+/// An increment reads its parent's lost sectors again, up to this many. More wait for a restore, an attach
+/// or the next full backup.
 const MAX_RETRIED_LOST_SECTORS: u64 = 65_536;
 
 impl AsRecord for ScanItem {
@@ -49,10 +50,11 @@ pub fn export_backup(
     let mut catalog = Catalog::open(&options.directory, key.get_verifying_key())?;
     delete_abandoned_directories(&catalog.directory, volume.epoch())?;
     let chain = load_continuable_chain(&mut catalog, options).ok().filter(|_| !is_full);
-    Export::start_next(volume, key, &mut catalog, chain.as_ref(), options)?.write_backup(|sector_count| {
-        report_progress(sector_count);
-        Ok(())
-    })
+    Export::start_next(block_on(volume.snapshot())?, key, &mut catalog, chain.as_ref(), options)?
+        .write_backup(|sector_count| {
+            report_progress(sector_count);
+            Ok(())
+        })
 }
 
 /// Like [`export_backup`], for a snapshot of a volume that serves no signer. It starts a new chain.
@@ -92,35 +94,24 @@ pub(crate) struct Export {
 impl Export {
     /// Starts the increment of `chain`, or else a new chain.
     ///
-    /// The caller has read `catalog` before this snapshot, so the snapshot is later than every backup in it.
+    /// The caller has read `catalog` before `snapshot`, so the snapshot is later than every backup in it.
     pub fn start_next(
-        volume: &Volume,
+        snapshot: Snapshot,
         key: &ManifestSigningKey,
         catalog: &mut Catalog,
         chain: Option<&Chain>,
         options: &BackupOptions,
     ) -> Result<Self, BackupError> {
         let Some(chain) = chain else {
-            return Self::start(volume, key, catalog, Position::NewChain, &[], options);
+            return Self::from_snapshot(snapshot, key, catalog, Position::NewChain, &[], options);
         };
         let parent = catalog.find_parent(chain);
-        let retried_sectors = list_retried_sectors(chain, &parent);
-        Self::start(volume, key, catalog, Position::IncrementOf(&parent), &retried_sectors, options)
+        let retried_sectors = list_retried_sectors(chain, &parent, snapshot.version().epoch);
+        Self::from_snapshot(snapshot, key, catalog, Position::IncrementOf(&parent), &retried_sectors, options)
     }
 
     /// An increment also has `extra_sectors`, whatever their versions.
-    pub fn start(
-        volume: &Volume,
-        key: &ManifestSigningKey,
-        catalog: &Catalog,
-        position: Position<'_>,
-        extra_sectors: &[u64],
-        options: &BackupOptions,
-    ) -> Result<Self, BackupError> {
-        Self::from_snapshot(block_on(volume.snapshot())?, key, catalog, position, extra_sectors, options)
-    }
-
-    fn from_snapshot(
+    pub fn from_snapshot(
         snapshot: Snapshot,
         key: &ManifestSigningKey,
         catalog: &Catalog,
@@ -174,11 +165,16 @@ fn read_batch_with_retries(scan: &mut Scan) -> Result<Option<Vec<ScanItem>>, ram
 /// Returns the sectors that `chain` or `parent` has without a value, and that may get one without a new version.
 ///
 /// The full backup's are among them because it may have finished after the increment that follows it.
-fn list_retried_sectors(chain: &Chain, parent: &Backup) -> Vec<u64> {
+fn list_retried_sectors(chain: &Chain, parent: &Backup, epoch: u32) -> Vec<u64> {
     let mut sectors = &chain.get_full().manifest.unread_sectors | &parent.manifest.unread_sectors;
     let lost_sectors = &chain.get_newest().manifest.lost_sectors | &parent.manifest.lost_sectors;
     if lost_sectors.len() <= MAX_RETRIED_LOST_SECTORS {
         sectors |= lost_sectors;
+    }
+    // The volume reports only this attachment's restores as changes.
+    if parent.manifest.version.epoch != epoch {
+        chain.list_backups().iter().for_each(|backup| sectors |= &backup.manifest.lost_sectors);
+        sectors |= &parent.manifest.lost_sectors;
     }
     sectors.into_iter().map(u64::from).collect()
 }

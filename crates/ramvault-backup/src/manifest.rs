@@ -2,8 +2,9 @@
 //!
 //! The file is [`MAGIC`], the format and the length of the body (each a little-endian `u32`), the volume's id, the body,
 //! and the Ed25519 signature of all that. The body is the postcard encoding of [`Manifest`], followed since format 2 by
-//! that of [`Coverage`]. Only a signed body is parsed.
+//! that of its `coverage` and `replaced_recipients`. Only a signed body is parsed.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
@@ -21,6 +22,9 @@ const PREFIX_BYTES: usize = MAGIC.len() + 4 + 4 + 32;
 const SIGNATURE_BYTES: usize = 64;
 /// Enough for the parts and the lost sectors of 400 million sectors.
 pub(crate) const MAX_MANIFEST_BYTES: u64 = 192 << 20;
+
+/// How far the clock of a signer may be ahead of the clock that reads its backup.
+const MAX_CLOCK_SKEW_MS: u64 = 10_000;
 
 /// A SHA-256 hash.
 pub type Digest = [u8; 32];
@@ -81,6 +85,9 @@ pub struct Manifest {
     /// `None` in format 1.
     #[serde(skip)]
     pub coverage: Option<Coverage>,
+    /// The hashes of the keys that earlier backups had as recipients, and this one has not. Empty in format 1.
+    #[serde(skip)]
+    pub replaced_recipients: BTreeSet<Digest>,
 }
 
 /// What a backup asserts about the sectors of which it has no state, so that a search for them can skip it.
@@ -120,15 +127,19 @@ impl Manifest {
         }
     }
 
-    /// Returns the time since the snapshot, by this machine's clock.
+    /// Returns the time since the snapshot, by this machine's clock. It is `Duration::MAX` if the snapshot's time is in
+    /// the future: one of the clocks is wrong, so the backup may be of any age.
     pub fn get_age(&self) -> Duration {
-        Duration::from_millis(get_unix_time_ms().saturating_sub(self.unix_time_ms))
+        match get_unix_time_ms() {
+            now_ms if self.unix_time_ms > now_ms + MAX_CLOCK_SKEW_MS => Duration::MAX,
+            now_ms => Duration::from_millis(now_ms.saturating_sub(self.unix_time_ms)),
+        }
     }
 
     /// Returns the signed file.
     pub fn encode(&self, key: &ManifestSigningKey) -> Vec<u8> {
         let (format, body) = match &self.coverage {
-            Some(coverage) => (FORMAT, postcard::to_vec(&(self, coverage))),
+            Some(coverage) => (FORMAT, postcard::to_vec(&(self, coverage, &self.replaced_recipients))),
             None => (FIRST_FORMAT, postcard::to_vec(self)),
         };
         sign_body(format, &body.expect("a vector accepts any manifest"), key)
@@ -163,8 +174,11 @@ impl Manifest {
         let body = &signed_bytes[PREFIX_BYTES..];
         let result = match read_field(0) {
             FIRST_FORMAT => postcard::from_bytes_exact(body),
-            _ => postcard::from_bytes_exact(body)
-                .map(|(manifest, coverage)| Self { coverage: Some(coverage), ..manifest }),
+            _ => postcard::from_bytes_exact(body).map(|(manifest, coverage, replaced_recipients)| Self {
+                coverage: Some(coverage),
+                replaced_recipients,
+                ..manifest
+            }),
         };
         result.map_err(|error| Defect::Malformed(error.to_string()))
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use clap::value_parser;
 
-use crate::staging::create_staging_directory;
+use crate::staging::{create_directory, create_staging_directory};
 use crate::{BackupError, Recipients};
 
 const DEFAULT_INTERVAL: Duration = Duration::from_secs(5);
@@ -26,12 +26,17 @@ pub struct BackupOptions {
     pub recipients: Recipients,
     /// The time between increments; 5 s.
     pub interval: Duration,
-    /// The longest time between full backups; an hour. One is also due once the increments are as large as the last one.
+    /// The longest time between full backups; an hour. One is also due before the increments outgrow the last one.
     pub full_interval: Duration,
     /// Retention keeps this many full backups, and every increment since the oldest of them; 2.
     pub kept_full_count: NonZeroUsize,
     /// Threads that encrypt one backup; a third of the cores, and at most 3.
     pub thread_count: usize,
+    /// Whether an earlier signer may have written backups to another directory; false. Set it in a standby. The first
+    /// backup in an empty directory then gets a number above theirs, so that one archive can hold both directories.
+    pub has_predecessor: bool,
+    /// Whether the loop may create the volume's subdirectory at its start; true. It never creates it again.
+    pub may_create_directory: bool,
 }
 
 impl BackupOptions {
@@ -45,17 +50,19 @@ impl BackupOptions {
             full_interval: DEFAULT_FULL_INTERVAL,
             kept_full_count: DEFAULT_KEPT_FULL_COUNT,
             thread_count: (core_count / CORES_PER_THREAD).clamp(1, MAX_DEFAULT_THREAD_COUNT),
+            has_predecessor: false,
+            may_create_directory: true,
         }
     }
 
     /// Creates the directory, and checks that it is writable. Call it before an attach, so that a typing error fences
     /// nobody. A full disk passes, because it must not keep a signer from starting.
     pub fn prepare_directory(&self) -> Result<(), BackupError> {
-        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
-        match create_staging_directory(&self.directory, 0) {
-            Err(BackupError::Io { cause, .. }) if matches!(cause.kind(), StorageFull | QuotaExceeded) => {
-                Ok(())
-            }
+        match create_directory(&self.directory)
+            .map_err(BackupError::from_io(&self.directory))
+            .and_then(|()| create_staging_directory(&self.directory, 0))
+        {
+            Err(error) if error.is_disk_full() => Ok(()),
             result => result.map(drop),
         }
     }
@@ -107,6 +114,11 @@ pub struct BackupArguments {
 impl BackupArguments {
     /// Loads the recipients and prepares the directory. Returns `None` if backups are off.
     pub fn load_options(&self) -> Result<Option<BackupOptions>, BackupError> {
+        let options = self.parse_options()?;
+        options.as_ref().map_or(Ok(()), BackupOptions::prepare_directory).map(|()| options)
+    }
+
+    pub(crate) fn parse_options(&self) -> Result<Option<BackupOptions>, BackupError> {
         if self.backup_recipients.is_empty() {
             return Ok(None);
         }
@@ -116,6 +128,6 @@ impl BackupArguments {
             kept_full_count: self.backup_keep,
             ..BackupOptions::new(&self.backup_directory, Recipients::load(&self.backup_recipients)?)
         };
-        options.prepare_directory().map(|()| Some(options))
+        Ok(Some(options))
     }
 }

@@ -37,6 +37,9 @@ impl BackupReader {
         let chain = catalog.load_chain()?;
         chain.list_backups().iter().try_for_each(|backup| backup.check_identities(&identities))?;
         let older_refusals = catalog.check_older_backups(&chain)?;
+        if last_sequence.is_none() {
+            catalog.check_version_files(&chain)?;
+        }
         Ok(Self {
             volume_id: key.volume_id,
             chain,

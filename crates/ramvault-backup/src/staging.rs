@@ -24,10 +24,9 @@ pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
 
 /// Creates a subdirectory of `directory` that the signer of `epoch` owns. Dropping the result deletes it.
 pub(crate) fn create_staging_directory(directory: &Path, epoch: u32) -> Result<TempDir, BackupError> {
-    create_directory(directory)
-        .and_then(|()| {
-            tempfile::Builder::new().prefix(&format!("{STAGING_PREFIX}{epoch}-")).tempdir_in(directory)
-        })
+    tempfile::Builder::new()
+        .prefix(&format!("{STAGING_PREFIX}{epoch}-"))
+        .tempdir_in(directory)
         .map_err(BackupError::from_io(directory))
 }
 

@@ -13,7 +13,8 @@ use ramvault::{ManifestSigningKey, Version};
 use crate::catalog::MANIFEST_NAME;
 use crate::manifest::get_unix_time_ms;
 use crate::part::{PART_BYTES, get_part_name, write_part};
-use crate::staging::{create_staging_directory, publish_directory};
+use crate::staging::{create_directory, create_staging_directory, publish_directory};
+use crate::version_file::write_version_file;
 use crate::{AsRecord, Backup, BackupError, Catalog, Content, Coverage, Manifest, PartSummary, Recipients};
 
 /// Where a new backup joins the catalog.
@@ -77,6 +78,7 @@ impl BackupWriter {
             newest_lost_version: Version::UNWRITTEN,
             unread_sectors: Default::default(),
             parts: Vec::new(),
+            replaced_recipients: catalog.list_replaced_recipients(recipients),
             coverage: Some(Coverage { absent_sectors, fallbacks: Vec::new() }),
         };
         let (key, recipients) = (key.clone(), recipients.clone());
@@ -88,9 +90,15 @@ impl BackupWriter {
         mut self,
         records: impl Iterator<Item = Result<R, BackupError>>,
     ) -> Result<Backup, BackupError> {
+        // A directory that has vanished since the listing may be on a disk that was unmounted.
+        if !self.catalog.is_directory_present {
+            create_directory(&self.catalog.directory)
+                .map_err(BackupError::from_io(&self.catalog.directory))?;
+        }
         let staging = create_staging_directory(&self.catalog.directory, self.manifest.version.epoch)?;
         self.manifest.parts = self.write_parts(staging.path(), records)?;
         self.finish_coverage();
+        write_version_file(staging.path(), self.manifest.version)?;
         let (bytes, manifest_path) = (self.manifest.encode(&self.key), staging.path().join(MANIFEST_NAME));
         File::create_new(&manifest_path)
             .and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()))

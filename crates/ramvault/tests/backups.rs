@@ -142,7 +142,7 @@ fn create_restored_volume() -> TestVolume {
     let copies = versions.map(|version| (1, Sector::from_backup(version, Some(b"key")).unwrap()));
     let outcomes = volume.offer_copies(copies.into(), OfferMode::DryRun).wait().unwrap();
     assert_eq!(outcomes, [CopyOutcome::Current, CopyOutcome::Outdated]);
-    let newer_items = [(1, ScanValue::Lost(None)), (3, ScanValue::Erased)];
+    let newer_items = [(1, ScanValue::Lost(None)), (2, ScanValue::Missing), (3, ScanValue::Erased)];
     batches.insert(0, Ok(newer_items.map(|(sector, value)| ScanItem { sector, value }).into()));
 
     let error = restore(&source, &source.start_migration_target(CAPACITY), Vec::new()).unwrap_err();

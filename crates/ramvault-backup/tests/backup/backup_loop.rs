@@ -17,7 +17,7 @@ use crate::support::*;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[track_caller]
-fn wait_until(mut condition: impl FnMut() -> bool) {
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
     let start = Instant::now();
     while !condition() {
         assert!(start.elapsed() < TIMEOUT, "timed out");
@@ -25,33 +25,33 @@ fn wait_until(mut condition: impl FnMut() -> bool) {
     }
 }
 
-fn attach_volume(cluster: &TestVolume) -> Volume {
+pub fn attach_volume(cluster: &TestVolume) -> Volume {
     let options =
         Options { attach_timeout: TIMEOUT, operation_timeout: TIMEOUT, polling: false, ..Options::default() };
     block_on(Volume::attach_with_options(&cluster.credential, &cluster.addresses, options)).unwrap()
 }
 
-fn start_volume() -> (TestVolume, Volume, Store) {
+pub fn start_volume() -> (TestVolume, Volume, Store) {
     let cluster = TestVolume::start(CAPACITY);
     let (volume, store) = (attach_volume(&cluster), Store::with_key(cluster.credential.get_manifest_key()));
     (0..CAPACITY / 2).for_each(|sector| _ = volume.write(sector, &[100]).wait().unwrap());
     (cluster, volume, store)
 }
 
-fn create_options(store: &Store) -> BackupOptions {
+pub fn create_options(store: &Store) -> BackupOptions {
     BackupOptions {
         interval: Duration::from_millis(20),
         ..BackupOptions::new(store.get_root(), store.recipients.clone())
     }
 }
 
-fn wait_for_backups(backups: &BackupLoop, count: u64) {
+pub fn wait_for_backups(backups: &BackupLoop, count: u64) {
     let expected_count = backups.get_status().backup_count + count;
     wait_until(|| backups.get_status().backup_count >= expected_count);
 }
 
 /// Reads the volume with ordinary calls.
-fn read_volume(volume: &Volume) -> State {
+pub fn read_volume(volume: &Volume) -> State {
     let read_record = |index| {
         let sector = volume.read(index).wait().unwrap();
         let content =
@@ -63,7 +63,7 @@ fn read_volume(volume: &Volume) -> State {
     (0..volume.capacity()).filter_map(read_record).collect()
 }
 
-fn list_full_names(store: &Store) -> Vec<String> {
+pub fn list_full_names(store: &Store) -> Vec<String> {
     store.list_entries().into_iter().filter(|name| name.ends_with("-full")).collect()
 }
 
@@ -235,8 +235,10 @@ fn the_loop_follows_an_online_migration_with_a_chain_of_the_new_volume() {
     assert_eq!(backups.get_status().failure_count, 0, "{:?}", backups.get_status());
     backups.stop().unwrap();
 
-    // The same versions name other writes in the new volume.
-    let error = store.open_reader(None).unwrap().restore_in_place(&volume, drop).unwrap_err();
+    // The new volume has kept the source's versions. In any other, they name other writes.
+    let (reader, other_cluster) = (store.open_reader(None).unwrap(), TestVolume::start(CAPACITY));
+    assert_eq!(reader.restore_in_place(&volume, drop).unwrap().restored_count, 0);
+    let error = reader.restore_in_place(&attach_volume(&other_cluster), drop).unwrap_err();
     assert!(matches!(error.get_defect(), Some(Defect::Foreign { .. })), "{error}");
     store.key = target.credential.get_manifest_key();
     assert_eq!(store.read_state().unwrap(), read_volume(&volume));

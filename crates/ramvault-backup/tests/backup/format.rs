@@ -48,21 +48,30 @@ fn the_newest_record_hides_earlier_ones_unless_it_is_lost_or_missing() {
 }
 
 /// Never regenerate a fixture: backups outlive releases. Its identity protects nothing else.
-fn assert_fixture_is_read(name: &str) {
+fn assert_fixture_is_read(name: &str, expected: &State) -> BackupReader {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name);
     let identities = Identities::load(&[directory.join("identity")]).unwrap();
     let key = ManifestSigningKey::from_seed([1; 32], [2; 32]);
     let reader =
         BackupReader::open(&directory.join("backups"), key.get_verifying_key(), identities, None).unwrap();
-    assert_eq!(read_state(&reader).unwrap(), create_expected_state());
+    assert_eq!(&read_state(&reader).unwrap(), expected);
     for backup in reader.get_chain().list_backups() {
         assert_eq!(backup.manifest.encode(&key), fs::read(backup.path.join("manifest")).unwrap());
     }
+    reader
 }
 
 #[test]
 fn a_backup_of_format_1_is_read() {
-    assert_fixture_is_read("format-1");
+    assert_fixture_is_read("format-1", &create_expected_state());
+}
+
+/// Its newest full backup refers to backups 2 and 3 for sector 1. Retention has deleted the chain between them.
+#[test]
+fn a_backup_of_format_2_is_read() {
+    let tombstone = create_record(2, 35, Content::Discarded);
+    let reader = assert_fixture_is_read("format-2", &create_state(&[create_write(1, 15), tombstone]));
+    assert_eq!(reader.get_chain().get_newest().manifest.replaced_recipients.len(), 1);
 }
 
 #[test]

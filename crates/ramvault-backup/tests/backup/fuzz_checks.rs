@@ -26,7 +26,7 @@ fn no_modified_manifest_or_part_panics_a_parser() {
     let mut coverage = manifest.coverage.take().unwrap();
     let sectors = coverage.absent_sectors.clone();
     coverage.fallbacks.push(Fallback { name: manifest.get_name(), digest: None, sectors });
-    let body = postcard::to_vec(&(manifest, coverage)).unwrap();
+    let body = postcard::to_vec(&(manifest, coverage, vec![[7_u8; 32]])).unwrap();
     let originals = [body, records.map(encode_record).concat()];
     let seed_count = std::env::var("RAMVAULT_FUZZ_SEEDS").map_or(5_000, |text| text.parse().unwrap());
     let mut outcomes = BTreeSet::new();

@@ -5,6 +5,8 @@ mod fallback;
 mod format;
 mod fuzz_checks;
 mod keys;
+mod progress;
 mod refusals;
 mod retention;
+mod signer_setup;
 mod support;

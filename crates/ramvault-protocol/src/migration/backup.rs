@@ -64,8 +64,8 @@ impl Iterator for BackupValues<'_> {
             let value = match value {
                 ScanValue::Stored(value) if value != SectorValue::UNWRITTEN => Some(value),
                 ScanValue::Stored(value) => Some(value).filter(|_| !self.written_sectors.contains(index)),
-                ScanValue::Missing | ScanValue::Erased => None,
-                ScanValue::Lost(_) => {
+                ScanValue::Erased => None,
+                ScanValue::Lost(_) | ScanValue::Missing => {
                     self.written_sectors.insert(index);
                     continue;
                 }

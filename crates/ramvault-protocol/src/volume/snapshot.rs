@@ -275,7 +275,8 @@ impl<C> VolumeState<C> {
         for (home, state) in self.arrays[..cache].iter().enumerate() {
             // A lost home commits nothing more. On any other, the write can still commit below the snapshot's version.
             if state.is_refusing && (self.snapshots.open[index].is_partial || self.is_lost(home)) {
-                missing_entries.extend(state.iter_direct_writes().map(|(key, _)| key));
+                let value = if self.is_lost(home) { ScanValue::Lost(None) } else { ScanValue::Missing };
+                missing_entries.extend(state.iter_direct_writes().map(|(key, _)| (key, value.clone())));
             } else {
                 writes.extend(
                     state.iter_direct_writes().last().map(|(_, token)| WritePosition { array: home, token }),
@@ -287,8 +288,8 @@ impl<C> VolumeState<C> {
         let snapshot = &mut self.snapshots.open[index];
         (snapshot.version, snapshot.phase) =
             (self.next_version, Phase::Confirming { writes, confirmation_token });
-        for key in missing_entries {
-            snapshot.add_item(self.sectors[key].sector, self.sectors[key].location, ScanValue::Missing);
+        for (key, value) in missing_entries {
+            snapshot.add_item(self.sectors[key].sector, self.sectors[key].location, value);
         }
     }
 

@@ -171,6 +171,21 @@ fn an_open_write_to_an_unavailable_home_is_missing_and_delays_no_partial_snapsho
     assert_eq!((batch[0].sector, &batch[0].value), (sector, &ScanValue::Missing));
 }
 
+/// `Missing` would promise a later backup a value.
+#[test]
+fn an_open_write_to_a_lost_home_is_lost_in_a_snapshot() {
+    let mut simulation = create_simulation(WriteRouting::AlwaysDirect);
+    let (signer, sector) = (simulation.attach_signer(), simulation.find_sectors(0)[0]);
+    simulation.write(signer, sector);
+    simulation.run_confirmations(signer);
+    simulation.deliver_event(signer, 0, crate::attach::create_loss_event());
+    simulation.submit_command(signer, 0, SnapshotCommand::StartPartial);
+    simulation.run_confirmations(signer);
+    let read = simulation.submit_command(signer, 0, SnapshotCommand::ReadBatch);
+    let Some(Ok(Outcome::ScanBatch(Some(batch)))) = simulation.get_result(read) else { panic!("no batch") };
+    assert_eq!((batch[0].sector, &batch[0].value), (sector, &ScanValue::Lost(None)));
+}
+
 /// The write's version is below the snapshot's, so the changes since the snapshot would omit it.
 #[test]
 fn a_snapshot_waits_for_an_open_write_to_an_unavailable_home() {

@@ -1,0 +1,135 @@
+//! Keeps a restart or a takeover from ending or redirecting a volume's backups (`journal/backup-progress.md`).
+//!
+//! The file `CREDENTIAL.backups` has a line `VOLUME_ID DIRECTORY` for each directory that a signer has used. It only
+//! ever causes a refusal, so the host gains nothing by changing it.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ramvault::{Credential, ManifestVerifyingKey};
+
+use crate::staging::create_directory;
+use crate::{BackupArguments, BackupError, BackupOptions, Catalog};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The backup options of a signer, which must state that it writes none if its volume has had some.
+#[derive(Clone, Debug, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct SignerBackupArguments {
+    #[command(flatten)]
+    backup: BackupArguments,
+
+    /// Serve without backups, although an earlier signer of the volume had them
+    #[arg(long, conflicts_with = "backup_recipients")]
+    no_backups: bool,
+}
+
+/// A signer's backup options, which agree with those of the volume's other signers.
+#[derive(Clone, Debug)]
+pub struct SignerSetup {
+    /// `None` if the signer writes no backups.
+    pub options: Option<BackupOptions>,
+    registry: Registry,
+    is_opted_out: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Registry {
+    path: PathBuf,
+    key: ManifestVerifyingKey,
+}
+
+impl SignerBackupArguments {
+    /// Loads and checks the options, prepares the directory, and records it beside `credential_path`. Call it before an
+    /// attach, so that a refusal fences nobody.
+    pub fn prepare_signer(
+        &self,
+        (credential, credential_path): (&Credential, &Path),
+        is_standby: bool,
+    ) -> Result<SignerSetup, BackupError> {
+        let key = credential.get_manifest_key().get_verifying_key();
+        let registry = Registry { path: credential_path.with_added_extension("backups"), key };
+        let mut setup =
+            SignerSetup { options: self.backup.parse_options()?, registry, is_opted_out: self.no_backups };
+        setup.check_options()?;
+        if let Some(options) = &mut setup.options {
+            options.has_predecessor = is_standby;
+            setup.registry.register_directory(options)?;
+        }
+        Ok(setup)
+    }
+}
+
+impl SignerSetup {
+    /// Blocks until another signer turns the backups on or replaces a recipient, and returns that conflict. A standby
+    /// runs it on a thread, and exits with the error, so that its options are corrected before it is needed.
+    pub fn wait_for_conflict(&self, is_waiting: impl Fn() -> bool) -> Option<BackupError> {
+        while is_waiting() {
+            if let Err(
+                error @ (BackupError::BackupsRequired { .. } | BackupError::ReplacedRecipient { .. }),
+            ) = self.check_options()
+            {
+                return Some(error).filter(|_| is_waiting());
+            }
+            std::thread::sleep(CHECK_INTERVAL);
+        }
+        None
+    }
+
+    fn check_options(&self) -> Result<(), BackupError> {
+        match &self.options {
+            Some(options) => {
+                Catalog::open(&options.directory, self.registry.key)?.check_recipients(&options.recipients)
+            }
+            None if self.is_opted_out => Ok(()),
+            None => self.registry.list_directories()?.pop().map_or(Ok(()), |directory| {
+                Err(BackupError::BackupsRequired { directory, registry_path: self.registry.path.clone() })
+            }),
+        }
+    }
+}
+
+impl Registry {
+    fn list_directories(&self) -> Result<Vec<String>, BackupError> {
+        let bytes = match fs::read(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            result => result.map_err(BackupError::from_io(&self.path))?,
+        };
+        let (text, prefix) = (String::from_utf8_lossy(&bytes), format!("{} ", self.key.volume_id));
+        let lines = text.trim_start_matches('\u{feff}').lines();
+        Ok(lines.filter_map(|line| line.strip_prefix(&prefix)).map(str::to_owned).collect())
+    }
+
+    /// A registered directory is never created again, because its disk may be unmounted.
+    fn register_directory(&self, options: &mut BackupOptions) -> Result<(), BackupError> {
+        let root =
+            std::path::absolute(&options.directory).map_err(BackupError::from_io(&options.directory))?;
+        let (directories, directory) = (self.list_directories()?, root.join(self.key.volume_id.to_string()));
+        let entry = directory.display().to_string();
+        let is_registered = directories.contains(&entry);
+        if is_registered && !directory.is_dir() {
+            return Err(BackupError::VanishedDirectory { directory });
+        }
+        options.has_predecessor |= !directories.is_empty();
+        options.prepare_directory()?;
+        // Neither a full disk nor a read-only credential may keep a signer from starting.
+        options.may_create_directory = create_directory(&directory).is_err();
+        if !is_registered && let Err(error) = self.append_entry(&entry) {
+            let path = self.path.display();
+            tracing::warn!(
+                "backup: cannot write {path}, so a later signer without backups is not refused: {error}"
+            );
+        }
+        Ok(())
+    }
+
+    fn append_entry(&self, entry: &str) -> io::Result<()> {
+        let mut file = OpenOptions::new().create(true).append(true).open(&self.path)?;
+        // The first line break ends a line that a full disk has cut off.
+        file.write_all(format!("\n{} {entry}\n", self.key.volume_id).as_bytes())?;
+        file.sync_all()
+    }
+}

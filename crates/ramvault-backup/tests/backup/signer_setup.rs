@@ -1,0 +1,86 @@
+//! A signer whose options would end or redirect the volume's backups is refused before it attaches.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use ramvault::testing::TestVolume;
+use ramvault_backup::{BackupError, SignerBackupArguments, SignerSetup, export_backup};
+
+use crate::backup_loop::start_volume;
+use crate::support::*;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    backup: SignerBackupArguments,
+}
+
+fn prepare_signer(cluster: &TestVolume, store: &Store, words: &[String]) -> Result<SignerSetup, BackupError> {
+    let arguments = Arguments::parse_from(["signer"].into_iter().chain(words.iter().map(String::as_str)));
+    arguments.backup.prepare_signer((&cluster.credential, &store.directory.path().join("credential")), false)
+}
+
+/// Returns the options for the directory of `store`, and the recipient of `key_store`.
+fn list_words(store: &Store, key_store: &Store) -> Vec<String> {
+    let recipient_path = key_store.directory.path().join("identity.pub");
+    vec![
+        format!("--backup-dir={}", store.get_root().display()),
+        format!("--backup-recipient={}", recipient_path.display()),
+    ]
+}
+
+fn wait_for_conflict(setup: &SignerSetup) -> Option<BackupError> {
+    let start = Instant::now();
+    setup.wait_for_conflict(|| start.elapsed() < Duration::from_secs(60))
+}
+
+#[test]
+fn a_signer_without_backups_is_refused_once_the_volume_has_some() {
+    let (cluster, _volume, store) = start_volume();
+    let early_standby = prepare_signer(&cluster, &store, &[]).unwrap();
+    prepare_signer(&cluster, &store, &list_words(&store, &store)).unwrap();
+    assert!(matches!(wait_for_conflict(&early_standby), Some(BackupError::BackupsRequired { .. })));
+    let registry_path = store.directory.path().join("credential.backups");
+    let text = fs::read_to_string(&registry_path).unwrap();
+    for text in [text.clone(), format!("\u{feff}{}\r\n\r\n", text.trim())] {
+        fs::write(&registry_path, text).unwrap();
+        let error = prepare_signer(&cluster, &store, &[]).unwrap_err();
+        assert!(
+            error
+                .to_string()
+                .contains(&format!("{}. Pass", store.get_path("").components().as_path().display())),
+            "{error}"
+        );
+    }
+    assert!(prepare_signer(&cluster, &store, &["--no-backups".into()]).unwrap().options.is_none());
+    prepare_signer(&TestVolume::start(1), &store, &[]).expect("another volume has no backups");
+}
+
+#[test]
+fn a_signer_with_a_replaced_recipient_is_refused() {
+    let ((cluster, volume, store), new_key_store) = (start_volume(), Store::new());
+    let setups = [&store, &new_key_store].map(|key_store| {
+        let setup = prepare_signer(&cluster, &store, &list_words(&store, key_store)).unwrap();
+        export_backup(&volume, setup.options.as_ref().unwrap(), false, drop).unwrap();
+        setup
+    });
+    assert!(matches!(wait_for_conflict(&setups[0]), Some(BackupError::ReplacedRecipient { .. })));
+    let result = prepare_signer(&cluster, &store, &list_words(&store, &store));
+    assert!(matches!(result, Err(BackupError::ReplacedRecipient { .. })), "{result:?}");
+    prepare_signer(&cluster, &store, &list_words(&store, &new_key_store)).unwrap();
+}
+
+#[test]
+fn a_signer_that_restarts_without_its_disk_is_refused() {
+    let (cluster, _volume, store) = start_volume();
+    let words = list_words(&store, &store);
+    let options = prepare_signer(&cluster, &store, &words).unwrap().options.unwrap();
+    assert!(!options.has_predecessor && !options.may_create_directory);
+    fs::remove_dir_all(store.get_root()).unwrap();
+    let result = prepare_signer(&cluster, &store, &words);
+    assert!(matches!(result, Err(BackupError::VanishedDirectory { .. })), "{result:?}");
+    assert!(!store.get_root().exists());
+    fs::create_dir_all(store.get_path("")).unwrap();
+    assert!(prepare_signer(&cluster, &store, &words).unwrap().options.unwrap().has_predecessor);
+}

@@ -1,0 +1,23 @@
+# Backups across restarts, takeovers and disk faults
+
+## Problem
+
+Backups were an option of one process, which trusted whatever directory it found. So they could end, or go somewhere useless, while every metric was healthy: [after a takeover](bugs/takeover-ended-the-backups.md), [for a destroyed key](bugs/standby-returned-to-a-replaced-recipient.md), [under used names](bugs/standby-reused-backup-names.md), or [below a mount point](bugs/backups-went-below-an-unmounted-disk.md).
+
+## Decisions
+
+| question | options | choice |
+|---|---|---|
+| Where is it recorded that a volume has backups | In the cache array's record; in a sector or a line; in the hosts' layout; or beside the credential | Beside the credential. Only the record would reach every signer, but it needs a new protocol version, and members of the two older releases would drop the field. A sector belongs to the application, and an older signer refuses a line that it cannot parse. A signer with `--credential` has no layout |
+| And a signer that lacks that file | Require `--no-backups` of every standby, or alert | Alert. The requirement would break every deployment without backups. `RamvaultBackupEnded` needs no series of the new signer: it fires when a volume that had `ramvault_backup_enabled` has a connected signer and no such series |
+| What does a signer with a replaced recipient do | Start a chain for it; adopt the directory's recipients; or refuse | Refuse. The manifest is signed, but the host chooses which one the signer sees, and could show one for a key that was replaced because it leaked |
+| When does a standby refuse | At the takeover, or as soon as it can know | As soon as it can know: it checks twice a second, and exits. A supervisor then restarts it with the current options, or the operator sees it while the active signer still serves. If it takes over first, it serves, and its backups fail |
+| How do names stay unique | Put the epoch into every name, or only into the first number of a directory | The latter. With the epoch in every name, two signers could each publish a successor of one backup, which the rename prevents today. A file that names the version covers the remaining cases, by a refusal |
+| What does a vanished directory mean | A new chain, or a failure | A failure at every interval. A chain on the wrong disk is worse than none, because it looks like one |
+| What does a full disk delete | Nothing, the older chain, or the newest increments | The older chain, by the ordinary retention with one kept full backup. The only chain is never touched, so a disk without room for one more full backup stays full, with both alerts |
+
+## Limits
+
+- A signer on another machine that has neither the backup options nor a copy of `credential.backups` serves without backups. So does a Rust signer that starts no loop. The alert fires after 2 minutes.
+- A standby with its own directory cannot see that another directory has replaced its recipient.
+- A volume that a migration or a restore has created is recorded only once one of its signers starts with backups.
