@@ -11,4 +11,4 @@ from the code, that an attach that has timed out keeps asking until its caller p
 
 `fail_volume` sends `Stop` to every writer. A request that a member already has still expires within 3 s.
 
-Tests: `a_fenced_signer_keeps_no_plaintext_for_a_home_that_it_cannot_reach` and `an_attach_that_has_timed_out_does_not_fence_the_owner`.
+Tests: `a_fenced_signer_keeps_no_plaintext_once_its_silent_home_has_answered` and `an_attach_that_has_timed_out_does_not_fence_the_owner`. The first required the wipe during the silence, until a fenced signer began to keep [the only copy](../only-copy.md).

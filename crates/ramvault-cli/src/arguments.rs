@@ -100,6 +100,18 @@ impl AttachArguments {
     }
 }
 
+/// Ends the attach of a command that is no server, and so does not wait for `ramvault recover`.
+pub fn close_command_volume(volume: &Volume) -> Result<(), Error> {
+    let sector_count = ramvault::block_on(volume.force_close(Duration::MAX))?;
+    if sector_count > 0 {
+        eprintln!(
+            "warning: an array lost its quorum during this command, which had {sector_count} of its sectors in memory; \
+             `ramvault recover` can lose them"
+        );
+    }
+    Ok(())
+}
+
 /// The limits of a command that replaces members.
 #[derive(clap::Args)]
 pub struct ReplacementArguments {

@@ -37,6 +37,6 @@ pub fn print_sector_list(
     };
     let result = print_pages();
     // A failed close changes no result.
-    block_on(volume.close()).ok();
+    crate::arguments::close_command_volume(&volume).ok();
     result
 }

@@ -1,6 +1,21 @@
-//! The signals that stop a server.
+//! How a server stops. Every wait is bounded, except the one for the only copy of a sector.
 
+use std::io::Write;
+use std::sync::mpsc;
+use std::thread::Builder;
+use std::time::Duration;
+
+use anyhow::ensure;
+use ramvault::Volume;
 use tokio::signal::unix::{SignalKind, signal};
+
+/// A close on a healthy volume is not reported. A signal that is repeated within this time forces nothing.
+const WARNING_DELAY: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// Standard error may be a full pipe.
+const PRINT_TIMEOUT: Duration = Duration::from_millis(100);
+/// It exceeds the wait of `close_log`.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Handles SIGINT and SIGTERM from now on. The future ends at the first.
 pub fn watch_stop_signals() -> std::io::Result<impl Future<Output = ()>> {
@@ -12,4 +27,80 @@ pub fn watch_stop_signals() -> std::io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Closes `volume`, whose open operations get `timeout`. While it may have the only copy of a sector, that takes until
+/// a stop signal that follows both an earlier one and a warning.
+pub async fn close_served_volume(
+    volume: &Volume,
+    timeout: Duration,
+    has_stop_signal: bool,
+) -> anyhow::Result<()> {
+    let forcing_signal = async {
+        if !has_stop_signal {
+            warn_until_signal(volume, "send SIGTERM, and again after the next warning").await?;
+        }
+        warn_until_signal(volume, "send SIGTERM again").await
+    };
+    tokio::select! {
+        result = volume.close_with_timeout(timeout) => return Ok(result?),
+        result = forcing_signal => result?,
+    }
+    let sector_count = volume.force_close(Duration::ZERO).await?;
+    ensure!(
+        sector_count == 0,
+        "a second signal dropped what may be the only copy of {sector_count} sectors; after `ramvault recover`, \
+         `ramvault list-lost` names those that need a backup"
+    );
+    Ok(())
+}
+
+async fn warn_until_signal(volume: &Volume, forcing_advice: &str) -> std::io::Result<()> {
+    tokio::time::sleep(WARNING_DELAY).await;
+    while volume.get_metrics().only_copy_sector_count == 0 {
+        tokio::time::sleep(WARNING_DELAY).await;
+    }
+    let mut stop = std::pin::pin!(watch_stop_signals()?);
+    loop {
+        let metrics = volume.get_metrics();
+        let successor_advice = if metrics.is_fenced {
+            ", and then stop the signer that took over if this one still waits"
+        } else {
+            ""
+        };
+        tracing::warn!(
+            "not exiting: this signer may have the only copy of {} sectors; check `ramvault status`, restore the \
+             network or run `ramvault recover`{successor_advice}; to exit now and risk those sectors, {forcing_advice}",
+            metrics.only_copy_sector_count
+        );
+        if tokio::time::timeout(WARNING_INTERVAL, &mut stop).await.is_ok() {
+            return Ok(());
+        }
+    }
+}
+
+/// Returns `None` if `function` has not returned within `timeout`. Its thread then runs until the process exits.
+pub fn run_with_timeout<T: Send + 'static>(
+    timeout: Duration,
+    function: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let (sender, receiver) = mpsc::channel();
+    Builder::new().spawn(move || drop(sender.send(function()))).ok()?;
+    receiver.recv_timeout(timeout).ok()
+}
+
+/// Prints `line` to standard error, without letting that block an attached server.
+pub fn print_server_message(line: String) {
+    run_with_timeout(PRINT_TIMEOUT, move || std::io::stderr().write_all((line + "\n").as_bytes()));
+}
+
+/// Ends the process if printing the log and `result` blocks. Call it after the volume is closed.
+pub fn limit_exit_time(result: anyhow::Result<()>) -> anyhow::Result<()> {
+    let exit_code = i32::from(result.is_err());
+    let exit_later = move || {
+        std::thread::sleep(EXIT_TIMEOUT);
+        std::process::exit(exit_code)
+    };
+    Builder::new().name("exit".into()).spawn(exit_later).ok();
+    result
 }

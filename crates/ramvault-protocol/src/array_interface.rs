@@ -22,6 +22,9 @@ impl Plaintext {
     pub const TOMBSTONE_BIT: u128 = 1 << 127;
 }
 
+/// In an owner's report through a home, it asks the successor not to attach that home yet. Older releases ignore it.
+pub const RESTORE_OBJECTION: u32 = u32::MAX;
+
 pub(crate) type ArrayWrites = SmallVec<[(SectorIndex, Option<Plaintext>); 1]>;
 
 /// The tokens of `Write`, `Confirm` and `WaitStable` must each increase per array.
@@ -39,7 +42,8 @@ pub enum ArrayCommand {
     QueryOwner,
     /// The owner's answer to [`ArrayEvent::OwnerQuery`].
     ReportToStandby { slot: Slot, query: OwnerQuery, unavailable_arrays: Vec<u32> },
-    /// Takes ownership with `epoch`. `None` uses the owner's epoch + 1 and retries until it wins.
+    /// Takes ownership with `epoch`, once a connected owner has no [`RESTORE_OBJECTION`] after a majority seal. `None`
+    /// asks no owner, uses its epoch + 1 and retries until it wins.
     Attach { epoch: Option<Epoch> },
     /// Asks for `min_epoch`. If another writer takes that or a higher one, this one probes again, and so reports it.
     AttachFirst { min_epoch: Epoch },
@@ -103,6 +107,7 @@ pub enum ArrayEvent {
     LifecycleChanged,
     /// A majority seal may have lost the body of any write that was submitted before this event, so that its sector
     /// reads as corrupt. The open ones still commit, which then proves only their versions and headers.
+    /// It precedes `Fenced` if one record shows both.
     MajoritySealed,
     Committed {
         token: u64,

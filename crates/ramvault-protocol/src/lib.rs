@@ -28,7 +28,7 @@ mod writer;
 
 pub use array_interface::{
     ArrayCommand, ArrayEvent, ArrayProbe, HeaderReport, Label, LabelCheckReport, MemberStates, Plaintext,
-    ReadError, StoredValue, Unavailability,
+    RESTORE_OBJECTION, ReadError, StoredValue, Unavailability,
 };
 pub use backoff::Backoff;
 pub use body_bytes::BodyBytes;

@@ -62,6 +62,8 @@ pub struct MetricsSnapshot {
     pub unloaded_sector_count: u64,
     /// Sectors that have yet to be checked, and restored if possible, after an array has lost its quorum.
     pub unrestored_sector_count: u64,
+    /// Sectors of which this signer may have the only copy, because their array lacks a quorum or is not restored yet.
+    pub only_copy_sector_count: u64,
     /// Sectors that have yet to be checked for a missing header.
     pub backfill_sector_count: u64,
     /// Members that have a session with this signer.

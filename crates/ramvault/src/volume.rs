@@ -10,7 +10,7 @@ use ramvault_protocol::volume::{
     Operation as VolumeOperation, Outcome, UpdateDecision, VolumeConfig, VolumeState, VolumeStatus,
 };
 
-use crate::driver::{Driver, StateConstructor};
+use crate::driver::{CloseOptions, Driver, StateConstructor};
 use crate::memory::require_memory_protection;
 use crate::metrics::{TextFormat, VolumeCollector};
 use crate::operation::{OutcomeReceiver, extract_sector, extract_version};
@@ -77,7 +77,8 @@ impl Volume {
     ///
     /// It never creates a volume: it fails unless the arrays named in `credential` prove their state.
     /// While the previous writer is connected, it fences that one only after the check of
-    /// [`probe`](Self::probe). Otherwise an unavailable home fails only the operations on its own sectors.
+    /// [`probe`](Self::probe), and never while that one may have the only copy of a home that this attach cannot use
+    /// either, or that it is restoring. Otherwise an unavailable home fails only the operations on its own sectors.
     pub async fn attach(credential: &Credential, addresses: &Addresses) -> Result<Self, Error> {
         Self::attach_with_options(credential, addresses, Options::default()).await
     }
@@ -435,13 +436,44 @@ impl Volume {
         Arc::clone(self.get_driver()).wait_fenced(timeout)
     }
 
-    /// Refuses new operations with [`Error::Closed`], waits for the open ones and for a restore of lost
-    /// sectors that is making progress, and disconnects.
+    /// Refuses new operations with [`Error::Closed`], waits for the open ones, and disconnects.
     ///
-    /// Closing is optional: an acknowledged write is durable without it, but `ramvault down` then
-    /// needs `--force`. It fails only if an I/O thread has failed.
+    /// **It waits without a limit while this signer may have the only copy of a sector**, also if it is fenced: until each
+    /// array whose sectors it has in memory shows a quorum and is restored, or is lost. Meanwhile
+    /// [`only_copy_sector_count`](MetricsSnapshot::only_copy_sector_count) is above 0, and only
+    /// [`force_close`](Self::force_close) ends the wait. So close the volume before the process exits.
+    ///
+    /// Without a close, `ramvault down` needs `--force`. It fails only if an I/O thread has failed.
     pub fn close(&self) -> impl Future<Output = Result<(), Error>> + Send + use<> {
-        let receiver = self.get_driver().start_close();
+        self.close_with_timeout(Duration::MAX)
+    }
+
+    /// Like [`close`](Self::close), but the open operations time out after `timeout`, whatever their deadlines. The
+    /// wait for the only copy has no limit here either.
+    pub fn close_with_timeout(
+        &self,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+        self.start_close(timeout, false)
+    }
+
+    /// Like [`close_with_timeout`](Self::close_with_timeout), but it **drops the only copy of sectors**, and ends any
+    /// other close. Until `timeout` it still waits for a restore that makes progress.
+    ///
+    /// Returns how many sectors it dropped of arrays that were known to lack a quorum, had not answered an earlier
+    /// close, or were not restored. A majority seal loses those sectors, unless a backup has them.
+    pub fn force_close(&self, timeout: Duration) -> impl Future<Output = Result<u64, Error>> + Send + use<> {
+        let (close, driver) = (self.start_close(timeout, true), Arc::clone(self.get_driver()));
+        async move { close.await.map(|()| driver.get_metrics().0.only_copy_sector_count) }
+    }
+
+    fn start_close(
+        &self,
+        timeout: Duration,
+        should_drop_only_copy: bool,
+    ) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+        let options = CloseOptions { deadline: Instant::now().checked_add(timeout), should_drop_only_copy };
+        let receiver = self.get_driver().start_close_with_options(options);
         async { receiver.await.map_err(|_| Error::from_thread_failure()) }
     }
 

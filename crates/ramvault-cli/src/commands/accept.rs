@@ -57,7 +57,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let volume = block_on(arguments.attach.attach(&cluster, &credential, options))?;
     let result = accept_sectors(&volume, selection, total_count);
     // A failed close changes no result.
-    block_on(volume.close()).ok();
+    crate::arguments::close_command_volume(&volume).ok();
     eprintln!("accepted {} of {total_count} sectors; any others were not unverified", result?);
     Ok(())
 }

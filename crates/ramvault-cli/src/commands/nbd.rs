@@ -12,7 +12,7 @@ use tokio::net::UnixListener;
 use crate::arguments::AttachArguments;
 use crate::nbd;
 use crate::private_socket::bind_private_socket;
-use crate::stop_signal::watch_stop_signals;
+use crate::stop_signal::{close_served_volume, limit_exit_time, print_server_message, watch_stop_signals};
 
 /// More workers only add wakeups: the volume's own threads do the encryption and coding.
 const MAX_WORKER_THREADS: usize = 4;
@@ -30,7 +30,7 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     timeout_seconds: u32,
 
-    /// While no request is held, exit within this time unless the cache array confirms that no other signer has attached
+    /// While no request is held, stop serving within this time unless the cache array confirms that no other signer has attached
     #[arg(long, value_name = "SECONDS", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     fence_seconds: u32,
 }
@@ -46,7 +46,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .on_thread_start(move || ramvault::set_thread_cpus(&caller_cpus))
         .enable_all()
         .build()?;
-    runtime.block_on(export_volume(&arguments, &cluster))
+    limit_exit_time(runtime.block_on(export_volume(&arguments, &cluster)))
 }
 
 /// Keeps the home threads off the members' CPUs, which sequential writes saturate (journal/nbd.md).
@@ -74,12 +74,17 @@ async fn export_volume(arguments: &Arguments, cluster: &Cluster) -> anyhow::Resu
         result = arguments.attach.attach_after_check(cluster, &credential, options) => result?,
     };
     let size = indicatif::HumanBytes(volume.capacity() * ramvault::SECTOR_BYTES as u64);
-    eprintln!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display());
+    print_server_message(format!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display()));
     let outage_timeout = Duration::from_secs(arguments.timeout_seconds.into());
     let fence_timeout = Duration::from_secs(arguments.fence_seconds.into());
     let listener = UnixListener::from_std(listener)?;
-    let exit_deadline =
-        nbd::serve(listener, socket_file, volume.clone(), outage_timeout, fence_timeout, stop).await?;
-    // Durability does not need the close to finish.
-    Ok(tokio::time::timeout_at(exit_deadline, volume.close()).await.unwrap_or(Ok(()))?)
+    let result = nbd::serve(listener, socket_file, volume.clone(), outage_timeout, fence_timeout, stop).await;
+    let timeout = match &result {
+        Ok(exit_deadline) => exit_deadline.saturating_duration_since(tokio::time::Instant::now()),
+        Err(error) => {
+            tracing::warn!("closed the NBD socket and its connections: {error:#}");
+            Duration::ZERO
+        }
+    };
+    close_served_volume(&volume, timeout, result.is_ok()).await.and(result.map(drop))
 }

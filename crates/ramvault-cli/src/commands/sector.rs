@@ -98,7 +98,7 @@ fn run_operation<T>(
     let volume = block_on(arguments.attach.attach(&cluster, &credential, options))?;
     let result = submit(&volume, sector);
     // A failed close changes no result.
-    block_on(volume.close()).ok();
+    crate::arguments::close_command_volume(&volume).ok();
     result.map_err(|error| match error {
         Error::Unverified { .. } => anyhow!(
             "{error}; check it with `ramvault read --unverified {sector}`, and then run `ramvault accept {sector}`"

@@ -16,12 +16,18 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::arguments::AttachArguments;
 use crate::private_socket::bind_private_socket;
-use crate::stop_signal::watch_stop_signals;
+use crate::stop_signal::{
+    close_served_volume, limit_exit_time, print_server_message, run_with_timeout, watch_stop_signals,
+};
 
 /// Each serves its own connections. The volume's threads do the encryption and coding.
 const MAX_WORKER_THREADS: usize = 4;
 /// A stream stays open for as long as its client likes.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The backup disk may hang, and a standby waits until the volume is closed.
+const LAST_BACKUP_TIMEOUT: Duration = Duration::from_secs(20);
+/// For the operations of calls that have been abandoned, whose deadlines the clients chose.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -63,7 +69,7 @@ struct Signer {
     backups: Option<BackupLoop>,
 }
 
-/// Empty before the attach, and during the shutdown.
+/// Empty before the attach.
 type SharedSigner = Arc<Mutex<Option<Signer>>>;
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -81,12 +87,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         |_| Builder::new_multi_thread().worker_threads(1).thread_name("grpc").enable_all().build();
     let workers = (0..worker_count).map(create_worker).collect::<Result<Vec<_>, _>>()?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
+    let close_runtime = Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(serve_volume(&arguments, &files, backup_options, &signer, &workers));
     // No write may start after the last backup.
     drop((runtime, workers));
-    let Some(Signer { volume, backups }) = signer.lock().take() else { return result };
-    let backup_result = backups.map_or(Ok(()), BackupLoop::stop).context("the last backup failed");
-    result.and(ramvault::block_on(volume.close()).map_err(Into::into)).and(backup_result)
+    let parts = signer.lock().as_mut().map(|signer| (signer.volume.clone(), signer.backups.take()));
+    let Some((volume, backups)) = parts else { return limit_exit_time(result) };
+    let backup_result = backups.map_or(Ok(()), write_last_backup).context("the last backup failed");
+    let close_result = close_runtime.block_on(close_served_volume(&volume, CLOSE_TIMEOUT, result.is_ok()));
+    limit_exit_time(close_result.and(result).and(backup_result))
+}
+
+fn write_last_backup(backups: BackupLoop) -> anyhow::Result<()> {
+    let result = run_with_timeout(LAST_BACKUP_TIMEOUT, || backups.stop());
+    Ok(result.with_context(|| format!("it did not finish within {LAST_BACKUP_TIMEOUT:?}"))??)
 }
 
 fn load_volume_files(arguments: &Arguments) -> anyhow::Result<VolumeFiles> {
@@ -143,7 +157,11 @@ async fn serve_volume(
         let volume = attach_volume(arguments, files).await?;
         let backups = backup_options.map(|options| BackupLoop::start(&volume, options)).transpose()?;
         *signer.lock() = Some(Signer { volume: volume.clone(), backups });
-        eprintln!("Serving {} sectors at unix:{}", volume.capacity(), arguments.socket.display());
+        print_server_message(format!(
+            "Serving {} sectors at unix:{}",
+            volume.capacity(),
+            arguments.socket.display()
+        ));
         anyhow::Ok(volume)
     };
     let attach = match arguments.standby {

@@ -39,7 +39,7 @@ const FENCED_DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
 const FENCE_EXIT_TIME: Duration = Duration::from_millis(500);
 
 /// Serves `store` until `stop` completes, or fails within `fence_timeout` once another signer may have fenced it.
-/// Returns the time by which the process must exit.
+/// Returns the time by which the volume's open operations must end.
 pub async fn serve<S: SectorStore>(
     listener: UnixListener,
     socket_file: SocketFile,

@@ -21,6 +21,7 @@ mod lost_sectors;
 mod migration;
 mod monitoring;
 mod nbd;
+mod only_copy;
 mod operations_chaos;
 mod planned_work;
 mod rebalance;

@@ -225,8 +225,10 @@ fn a_server_stops_during_an_outage() {
         client.join().unwrap()
     });
     assert!(!succeeded && output.contains("after transport endpoint shutdown"), "{output}");
-    assert!(export.server.wait().unwrap().success());
+    // A majority seal could commit the open write without its body, which only the server has.
+    assert!(!export.get_path("socket").exists() && export.server.try_wait().unwrap().is_none());
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    assert!(export.server.wait().unwrap().success());
 }
 
 #[test]

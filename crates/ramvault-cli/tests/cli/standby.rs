@@ -65,7 +65,7 @@ fn one_of_two_standbys_takes_over_and_only_from_a_signer_that_has_died() {
     signer.call(&cluster, &json!({ "create": { "wallet": 1, "balance": 100 } }));
     let _standbys = [(); 2].map(|()| SignerProcess::start_standby(&cluster));
 
-    // The joiners have no session with the paused signer, which is enough for `attach_if_unused`.
+    // The joiners have no session with the paused signer.
     signer.send_signal(Signal::STOP);
     cluster.kill_members(&[0, 1, 2, 3, 4].map(|slot| (2, slot)));
     cluster.wait_until_healthy();

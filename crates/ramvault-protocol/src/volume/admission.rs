@@ -218,7 +218,9 @@ impl<C> VolumeState<C> {
         self.wait_for_recovery(self.layout.cache_array(), id);
         for index in 0..self.scheduler[id].targets.len() {
             let entry = self.scheduler[id].targets[index].entry;
-            self.sectors.record_access(entry);
+            if let Some(evicted) = self.sectors.record_access(entry) {
+                self.retain_evicted_entry(evicted);
+            }
             let home = self.sectors[entry].location.home;
             if !self.scheduler[id].homes.contains(&home) {
                 self.scheduler[id].homes.push(home);

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::barrier::Barrier;
+use super::only_copy::EvictedEntries;
 use super::recovery::Recovery;
 use super::sectors::{EntryKey, WritePosition};
 use super::write_back_queue::WriteBackQueue;
@@ -50,6 +51,8 @@ pub(super) struct ArrayState {
     pub probe: Option<ArrayProbe>,
     /// Whether the signer that this one would replace has said that it cannot use this home.
     pub is_missed_by_owner: bool,
+    /// Whether that signer has said that it has bodies of this home in memory.
+    pub has_copies_at_owner: bool,
     /// The last cause that the array writer reported, while it lasts.
     pub unavailability: Option<Unavailability>,
     /// Whether that report came after the attach. An earlier one may only mean "still connecting".
@@ -82,8 +85,7 @@ pub(super) struct ArrayState {
     pub open_write_back_count: usize,
     /// For a home: its sectors whose line has lost its body, and whose copy it could not be asked for.
     pub unproven_lines: BTreeSet<u32>,
-    /// For a home that may have lost bodies: the entries that are pinned until it is restored.
-    pub retained_entries: Vec<EntryKey>,
+    pub evicted_entries: EvictedEntries,
     pub last_rewrite_token: u64,
     open_writes: VecDeque<OpenWrite>,
 }

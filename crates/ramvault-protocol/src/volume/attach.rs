@@ -35,6 +35,7 @@ pub(super) struct AttachProgress {
     pub has_takeover_checks: bool,
     /// Whether the connected signer has just said that it is restoring sectors, of which it may have the only copy.
     pub is_owner_restoring: bool,
+    pub has_queried_owner: bool,
     pub standby: Option<Standby>,
     pub labels: LabelProgress,
 }
@@ -49,6 +50,7 @@ impl AttachProgress {
             requested_epoch: None,
             has_takeover_checks: false,
             is_owner_restoring: false,
+            has_queried_owner: false,
             standby: None,
             labels: LabelProgress::new(layout.line_count()),
         }
@@ -183,9 +185,9 @@ impl<C> VolumeState<C> {
 
     /// Why `array` refuses operations: the cause that its writer reported, or else a missed attach.
     pub(super) fn explain_unavailability(&self, array: usize) -> UnavailableCause {
-        self.get_reported_cause(array)
+        self.find_objecting_owner(array)
+            .or_else(|| self.get_reported_cause(array))
             .or_else(|| self.find_unreadable_line(array))
-            .or_else(|| self.find_restoring_owner(array))
             .unwrap_or_else(|| self.describe_attach_timeout(array, self.config.attach_timeout))
     }
 
@@ -221,11 +223,14 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// Fails every open and future operation, and wipes every sector in memory.
+    /// Fails every open and future operation, and wipes the sectors in memory, except those of `keep_fenced_values`.
     pub(super) fn fail_volume(&mut self, error: VolumeError) {
         self.fail_open_operations(&error);
         self.fail_snapshots(&error);
         self.complete_lifecycle_call(Err(convert_error_after_send(&error)));
+        if matches!(error, VolumeError::Fenced { .. }) {
+            self.keep_fenced_values();
+        }
         self.status = VolumeStatus::Failed(self.convert_attach_error(error));
         self.arrays.fill_with(ArrayState::default);
         self.sectors.clear();
@@ -236,7 +241,11 @@ impl<C> VolumeState<C> {
         self.scans = Default::default();
         self.line_copies = Default::default();
         // A writer would otherwise keep its plaintext, and repeat its request to attach until it fences the owner.
-        self.commands = (0..self.arrays.len()).map(|array| (array, ArrayCommand::Stop)).collect();
+        let is_kept = |array| self.fenced_values.as_ref().is_some_and(|values| values.is_kept(array));
+        self.commands.retain(|&(array, _)| is_kept(array));
+        let stopped_arrays = (0..self.arrays.len()).filter(|&array| !is_kept(array));
+        self.commands.extend(stopped_arrays.map(|array| (array, ArrayCommand::Stop)));
+        (self.quorum_check, self.evicted_entry_count) = (None, 0);
         self.is_confirmation_requested = false;
         self.expiry_deadline = None;
     }

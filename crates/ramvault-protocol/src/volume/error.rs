@@ -47,7 +47,9 @@ pub enum UnavailableCause {
     )]
     UnreadableLine { index: u32 },
     /// Only from an attach, which has fenced nobody.
-    #[error("the connected signer is restoring sectors of which it may have the only copy; keep it running")]
+    #[error(
+        "the connected signer may have the only copy of sectors that it has yet to restore; keep it running, and run `ramvault recover` if an array lacks its quorum"
+    )]
     RestoringSigner,
     /// Only as the cause of an unknown outcome.
     #[error("{array} lost its quorum and replaced those members while the write was open")]

@@ -122,7 +122,7 @@ impl<C> VolumeState<C> {
 
     pub(super) fn assign_line(&mut self, key: EntryKey, line: SectorIndex) {
         self.sectors.pin(key);
-        self.sectors[key].line = Some(line);
+        self.sectors.replace_line(key, Some(line));
         self.lines.last_sectors[line.0 as usize] = self.sectors[key].sector;
         let dirty_count = &mut self.arrays[self.sectors[key].location.home].dirty_count;
         self.lines.free_reserved_count -= usize::from(*dirty_count < self.lines.reserved_count);
@@ -148,7 +148,7 @@ impl<C> VolumeState<C> {
         self.lines.free_reserved_count += usize::from(*dirty_count < self.lines.reserved_count);
         self.lines.dirty_count -= 1;
         let cache = self.layout.cache_array();
-        let line = self.sectors[key].line.take().expect("the sector has a line");
+        let line = self.sectors.replace_line(key, None).expect("the sector has a line");
         self.sectors[key].release_token = self.get_next_position(cache).token;
         self.add_open_write(cache, key, WriteKind::Release);
         self.sectors.unpin(key);

@@ -83,9 +83,8 @@ impl<C> VolumeState<C> {
 
     /// Makes `value` the sector's newest, and resumes the operations that wait for its load.
     pub(super) fn set_value(&mut self, key: EntryKey, value: SectorValue) {
-        let entry = &mut self.sectors[key];
-        let previous = entry.value.replace(value);
-        for id in mem::take(&mut entry.load_waiters) {
+        let previous = self.sectors.replace_value(key, Some(value));
+        for id in mem::take(&mut self.sectors[key].load_waiters) {
             self.scheduler.wake(id);
         }
         self.sectors.release_value(previous);

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use super::header_scan::ScanPurpose;
-use super::sectors::EntryKey;
 use super::{UnavailableCause, UnknownCause, VolumeError, VolumeState};
 
 #[derive(Default)]
@@ -47,7 +46,7 @@ impl<C> VolumeState<C> {
         self.resume_write_back(array);
     }
 
-    /// The signer may now have the only copy of each value of `array` that is in its memory.
+    /// Copies the lines to their homes, if `array` is the cache array. `only_copy.rs` keeps the values in memory.
     fn protect_values(&mut self, array: usize) {
         if array == self.layout.cache_array() {
             let list_sectors = |home: usize| {
@@ -55,20 +54,7 @@ impl<C> VolumeState<C> {
                 (home, keys.map(|key| self.sectors[key].sector).collect())
             };
             self.line_copies.pending = (0..self.layout.home_count()).map(list_sectors).collect();
-        } else if !self.config.keep_volume_in_memory && self.arrays[array].retained_entries.is_empty() {
-            self.retain_entries(array);
         }
-    }
-
-    /// The other homes' traffic would evict the sectors of `home` from the read cache long before its `recover`.
-    fn retain_entries(&mut self, home: usize) {
-        let retained_count: usize = self.arrays.iter().map(|state| state.retained_entries.len()).sum();
-        let entries =
-            self.sectors.iter().filter(|(_, entry)| entry.location.home == home && entry.line.is_none());
-        let max_count = self.config.read_cache_sectors.saturating_sub(retained_count);
-        let keys: Vec<EntryKey> = entries.map(|(key, _)| key).take(max_count).collect();
-        keys.iter().for_each(|&key| self.sectors.pin(key));
-        self.arrays[home].retained_entries = keys;
     }
 
     /// Ends `protect_values`, if `array` answers and has no restore left.
@@ -79,9 +65,7 @@ impl<C> VolumeState<C> {
         if array == self.layout.cache_array() {
             self.line_copies.pending.clear();
         }
-        for key in mem::take(&mut self.arrays[array].retained_entries) {
-            self.sectors.unpin(key);
-        }
+        self.release_evicted_entries(array);
     }
 
     /// Sends each home its next batch of lines. They stay lines, so the hot sectors need no home afterwards.

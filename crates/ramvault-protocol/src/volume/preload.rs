@@ -38,6 +38,8 @@ pub(super) struct Preload {
     cursors: VecDeque<HomeCursor>,
     /// The sum over `cursors`.
     unrequested_count: u64,
+    /// Whether memory is short, and the volume is yet to be freed.
+    is_stopping: bool,
 }
 
 impl Preload {
@@ -84,25 +86,29 @@ impl<C> VolumeState<C> {
         (self.preload.lines.len() + open_count) as u64 + self.preload.unrequested_count
     }
 
-    /// Turns `keep_volume_in_memory` off and frees that memory, unless it may have the only copy of a sector.
+    /// Turns `keep_volume_in_memory` off and frees that memory, as soon as it has the only copy of no sector.
     pub fn stop_keeping_volume(&mut self) {
-        let may_have_only_copy =
-            |array: usize| self.arrays[array].unavailability.is_some() || self.is_restoring(array);
-        if self.config.keep_volume_in_memory
-            && !matches!(self.status, VolumeStatus::Failed(_))
-            && !(0..self.layout.home_count()).any(may_have_only_copy)
-        {
+        if self.config.keep_volume_in_memory && !matches!(self.status, VolumeStatus::Failed(_)) {
+            self.preload.is_stopping = true;
+            self.free_volume_if_permitted();
+        }
+    }
+
+    fn free_volume_if_permitted(&mut self) {
+        if self.preload.is_stopping && self.poll_permission_to_drop_values(self.now) {
+            self.preload.is_stopping = false;
             self.apply_config(VolumeConfig { keep_volume_in_memory: false, ..self.config.clone() });
         }
     }
 
     /// Whether no value is left of a volume that has failed, or that was freed. `handle_timeout` wipes them in steps.
     pub fn is_wiped(&self) -> bool {
-        self.sectors.is_wiped() && self.snapshots.is_wiped()
+        self.fenced_values.is_none() && self.sectors.is_wiped() && self.snapshots.is_wiped()
     }
 
     /// Runs after each event.
     pub(super) fn continue_preload(&mut self) {
+        self.free_volume_if_permitted();
         if (self.preload.lines.is_empty() && self.preload.cursors.is_empty())
             || !self.is_ready()
             || self.has_write_backlog()
@@ -112,6 +118,7 @@ impl<C> VolumeState<C> {
         self.preload_lines();
         // The homes follow the lines, and so the callers' loads of their hot sectors, which they would delay.
         while self.preload.untried_line_count == 0
+            && !self.preload.is_stopping
             && let Some(batch_length) = self.get_bulk_batch_length()
             && let cursors = &self.preload.cursors
             && let Some(position) =

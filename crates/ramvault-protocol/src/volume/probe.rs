@@ -3,7 +3,7 @@
 use super::attach::Purpose;
 use super::{ArrayName, UnavailableCause, VolumeState, VolumeStatus};
 use crate::message::OwnerQuery;
-use crate::{ArrayCommand, ArrayProbe, Epoch, LabelCheckReport, Lifecycle, Slot};
+use crate::{ArrayCommand, ArrayProbe, Epoch, LabelCheckReport, Lifecycle, RESTORE_OBJECTION, Slot};
 
 /// What a signer can learn of a volume without fencing its owner.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,13 +39,19 @@ impl<C> VolumeState<C> {
         }
         if self.needs_takeover_checks() && !std::mem::replace(&mut self.attach.has_takeover_checks, true) {
             self.commands.extend((0..self.layout.home_count()).map(|home| (home, ArrayCommand::CheckPeers)));
+        }
+        if self.needs_owner_report() && !std::mem::replace(&mut self.attach.has_queried_owner, true) {
             self.commands.push_back((self.layout.cache_array(), ArrayCommand::QueryOwner));
         }
         self.finish_probe_if_complete();
     }
 
     fn needs_takeover_checks(&self) -> bool {
-        self.attach.purpose != Purpose::Survey && self.attach.standby.is_none() && self.is_signer_connected()
+        self.needs_owner_report() && self.is_signer_connected()
+    }
+
+    fn needs_owner_report(&self) -> bool {
+        self.attach.purpose != Purpose::Survey && self.attach.standby.is_none() && self.may_have_live_owner()
     }
 
     /// The connected signer can use a home whose members do not reach each other, but no successor can attach it.
@@ -56,10 +62,15 @@ impl<C> VolumeState<C> {
             && self.arrays[array].probe.is_none_or(|probe| probe.has_peer_quorum != Some(true))
     }
 
+    /// A report lists each home that the owner cannot use, and the cache array while the owner is restoring. It adds
+    /// `array_count + home` for each home of which the owner has bodies in memory, which older releases ignore.
     pub(super) fn handle_owner_report(&mut self, unavailable_arrays: &[u32]) {
+        let array_count = self.arrays.len();
         self.attach.is_owner_restoring = unavailable_arrays.contains(&(self.layout.cache_array() as u32));
         for home in 0..self.layout.home_count() {
             self.arrays[home].is_missed_by_owner = unavailable_arrays.contains(&(home as u32));
+            self.arrays[home].has_copies_at_owner =
+                unavailable_arrays.contains(&((array_count + home) as u32));
         }
         self.finish_probe_if_complete();
     }
@@ -70,20 +81,30 @@ impl<C> VolumeState<C> {
         if self.lifecycle_change.is_some() {
             return;
         }
+        let is_restoring = |array| self.is_restoring(array) && self.has_restorable_bodies(array);
+        if array != self.layout.cache_array() {
+            let unavailable_arrays = Vec::from_iter(is_restoring(array).then_some(RESTORE_OBJECTION));
+            return self
+                .commands
+                .push_back((array, ArrayCommand::ReportToStandby { slot, query, unavailable_arrays }));
+        }
+        let should_wait = (0..self.arrays.len())
+            .any(|other| is_restoring(other) || (self.is_restoring(other) && self.can_finish_restore(other)));
         let mut unavailable_arrays = Vec::new();
         for home in 0..self.layout.home_count() {
             if self.check_availability(home).is_err() {
                 unavailable_arrays.push(home as u32);
             }
-            let state = &mut self.arrays[home];
-            if state.is_attached && state.confirmations.get_open_count() == 0 {
-                state.record_read_start(self.now);
-                self.commands
-                    .push_back((home, ArrayCommand::Confirm { token: state.confirmations.issue_token() }));
+            // Whatever this signer knows of the home. The standby's own probe is the fresh test of its quorum.
+            if self.has_restorable_bodies(home) {
+                unavailable_arrays.push((self.arrays.len() + home) as u32);
+            }
+            if self.arrays[home].is_attached && self.arrays[home].confirmations.get_open_count() == 0 {
+                self.request_quorum_confirmation(home);
             }
         }
         // The cache array's own index asks the standby to wait. One of release 0.3.0 ignores it.
-        if (0..self.arrays.len()).any(|other| self.is_restoring(other) && self.can_finish_restore(other)) {
+        if should_wait {
             unavailable_arrays.push(self.layout.cache_array() as u32);
         }
         self.commands.push_back((array, ArrayCommand::ReportToStandby { slot, query, unavailable_arrays }));
@@ -127,9 +148,24 @@ impl<C> VolumeState<C> {
         }
     }
 
-    pub(super) fn find_restoring_owner(&self, array: usize) -> Option<UnavailableCause> {
+    /// Whether the owner may have the only copy of an array: it is restoring one, or has bodies of a home that shows
+    /// this attach no quorum.
+    fn has_owner_objection(&self) -> bool {
+        let needs_copies = |home: usize| {
+            let state = &self.arrays[home];
+            state.has_copies_at_owner
+                && !state.probe.is_some_and(|probe| probe.is_reachable)
+                && !self.is_permanently_unavailable(home)
+        };
+        self.may_have_live_owner()
+            && (self.attach.is_owner_restoring
+                || (self.attach.purpose == Purpose::Attach
+                    && (0..self.layout.home_count()).any(needs_copies)))
+    }
+
+    pub(super) fn find_objecting_owner(&self, array: usize) -> Option<UnavailableCause> {
         let is_waiting = array == self.layout.cache_array() && self.attach.first_array.is_none();
-        (is_waiting && self.attach.is_owner_restoring).then_some(UnavailableCause::RestoringSigner)
+        (is_waiting && self.has_owner_objection()).then_some(UnavailableCause::RestoringSigner)
     }
 
     /// Returns the line that holds the attach back.
@@ -176,23 +212,31 @@ impl<C> VolumeState<C> {
         self.get_cache_probe().is_some_and(|probe| probe.is_owner_connected)
     }
 
+    /// Unlike `is_signer_connected`, it includes an owner that has yet to reach the joiners of a majority seal.
+    fn may_have_live_owner(&self) -> bool {
+        self.get_cache_probe().is_some_and(|probe| !probe.is_owner_absent)
+    }
+
     /// Returns an array that holds the attach back.
     pub(super) fn find_unreachable_array(&self) -> Option<usize> {
         let cache = self.layout.cache_array();
         if !self.is_reachable(cache)
             || self.is_importing(cache)
             || self.is_awaiting_owner_exit()
-            || self
-                .get_cache_probe()
-                .is_some_and(|probe| probe.is_owner_report_pending && probe.is_owner_connected)
-            || (self.is_signer_connected()
-                && (!self.config.may_fence_signer || self.attach.is_owner_restoring))
+            || (self.may_have_live_owner()
+                && (!self.config.may_fence_signer || self.is_owner_report_pending()))
+            || (self.may_have_live_owner() && self.attach.is_owner_restoring)
         {
             return Some(cache);
         }
         let needs_all_arrays = self.attach.purpose == Purpose::Probe || self.is_signer_connected();
         (0..cache)
             .find(|&array| needs_all_arrays && !self.is_reachable(array) && !self.is_out_of_service(array))
+            .or_else(|| self.has_owner_objection().then_some(cache))
+    }
+
+    fn is_owner_report_pending(&self) -> bool {
+        self.get_cache_probe().is_some_and(|probe| probe.is_owner_report_pending)
     }
 
     pub(super) fn finish_probe_if_complete(&mut self) {

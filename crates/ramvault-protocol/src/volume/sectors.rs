@@ -27,11 +27,11 @@ pub(super) struct WritePosition {
 pub(super) struct SectorEntry {
     pub sector: u32,
     pub location: HomeLocation,
-    /// The newest value that was assigned or read. Once set, it stays set.
+    /// The newest value that was assigned or read. Once set, it stays set. Only `replace_value` sets it.
     pub value: Option<SectorValue>,
     /// The write of `value`. Its token is 0 if `value` was read, and so is committed.
     pub last_write: WritePosition,
-    /// Set from when the line's write is sent until its release is sent.
+    /// Set from when the line's write is sent until its release is sent. Only `replace_line` sets it.
     pub line: Option<SectorIndex>,
     /// The cache array's token for the last release of a line of this sector.
     pub release_token: u64,
@@ -51,8 +51,18 @@ pub(super) struct SectorEntry {
     pub lock_owner: Option<OperationId>,
     pub lock_waiters: VecDeque<OperationId>,
     pub residency: Residency,
-    /// One each for: an open operation, an uncommitted array write, a line, a load, the read cache, and `retained_entries`.
+    /// One each for: an open operation, an uncommitted array write, a line, a load, the read cache, and `evicted_entries`.
     pin_count: u32,
+}
+
+impl SectorEntry {
+    pub fn has_body(&self) -> bool {
+        self.value.as_ref().is_some_and(has_body)
+    }
+}
+
+fn has_body(value: &SectorValue) -> bool {
+    value.content.get_body().is_some()
 }
 
 /// What keeps a value in memory once no operation, write or line needs it.
@@ -70,6 +80,12 @@ pub(super) struct SectorTable {
     unwiped_values: ResidentValues,
     released_bodies: Vec<Body>,
     max_released_count: usize,
+    /// By home: the sectors with a body in an entry that has no line.
+    entry_body_counts: Vec<usize>,
+    /// By home: the resident values with a body.
+    resident_body_counts: Vec<usize>,
+    /// The sectors with a body and a line.
+    line_body_count: usize,
 }
 
 impl SectorTable {
@@ -80,8 +96,13 @@ impl SectorTable {
             .saturating_add(layout.line_count() as usize)
             .min(layout.capacity() as usize);
         let mut table = Self::with_capacity(layout.capacity(), expected_count, config.limits.released_bodies);
+        table.entry_body_counts = vec![0; layout.home_count()];
         table.set_retention(layout, config);
         table
+    }
+
+    pub fn create_empty() -> Self {
+        Self::with_capacity(0, 0, 0)
     }
 
     fn with_capacity(sector_count: u64, entry_count: usize, max_released_count: usize) -> Self {
@@ -92,6 +113,9 @@ impl SectorTable {
             unwiped_values: ResidentValues::default(),
             released_bodies: Vec::new(),
             max_released_count,
+            entry_body_counts: Vec::new(),
+            resident_body_counts: Vec::new(),
+            line_body_count: 0,
         }
     }
 
@@ -116,6 +140,7 @@ impl SectorTable {
                 Retention::Cache(ReadCache::new(config.read_cache_sectors, config.limits.second_chances))
             }
         };
+        self.resident_body_counts = vec![0; layout.home_count()];
         if let Retention::All(values) = std::mem::replace(&mut self.retention, retention) {
             self.unwiped_values = values;
         }
@@ -145,6 +170,69 @@ impl SectorTable {
         self.entries.len() + values.get_value_count()
     }
 
+    /// The sectors whose body is in memory, and is stored in `array`.
+    pub fn get_body_count(&self, array: usize) -> usize {
+        let home_count =
+            self.entry_body_counts.get(array).map(|count| count + self.resident_body_counts[array]);
+        home_count.unwrap_or(self.line_body_count)
+    }
+
+    /// Runs `change` on the entry, and moves its body between the counts.
+    fn change_entry<T>(&mut self, key: EntryKey, change: impl FnOnce(&mut SectorEntry) -> T) -> T {
+        *self.get_entry_counter(key) -= usize::from(self.entries[key].has_body());
+        let result = change(&mut self.entries[key]);
+        *self.get_entry_counter(key) += usize::from(self.entries[key].has_body());
+        result
+    }
+
+    fn get_entry_counter(&mut self, key: EntryKey) -> &mut usize {
+        let entry = &self.entries[key];
+        if entry.line.is_some() {
+            &mut self.line_body_count
+        } else {
+            &mut self.entry_body_counts[entry.location.home]
+        }
+    }
+
+    pub fn replace_value(&mut self, key: EntryKey, value: Option<SectorValue>) -> Option<SectorValue> {
+        self.change_entry(key, |entry| std::mem::replace(&mut entry.value, value))
+    }
+
+    pub fn replace_line(&mut self, key: EntryKey, line: Option<SectorIndex>) -> Option<SectorIndex> {
+        self.change_entry(key, |entry| std::mem::replace(&mut entry.line, line))
+    }
+
+    fn take_resident_value(&mut self, location: HomeLocation) -> Option<SectorValue> {
+        let Retention::All(values) = &mut self.retention else { return None };
+        let value = values.take_value(location)?;
+        self.resident_body_counts[location.home] -= usize::from(has_body(&value));
+        Some(value)
+    }
+
+    /// Returns the value of `sector` if it has a body and no line.
+    pub fn find_home_body(&self, sector: u32, location: HomeLocation) -> Option<&SectorValue> {
+        let has_line = self.find_key(sector).is_some_and(|key| self[key].line.is_some());
+        self.find_value_at(sector, location).filter(|value| !has_line && has_body(value))
+    }
+
+    /// Only for a fenced volume. It skips a sector that has a line.
+    pub fn wipe_home_value(&mut self, sector: u32, location: HomeLocation) {
+        self.take_resident_value(location);
+        if let Some(key) = self.find_key(sector).filter(|&key| self[key].line.is_none()) {
+            self.replace_value(key, None);
+        }
+    }
+
+    /// Only for a fenced volume. It includes the superseded bodies.
+    pub fn wipe_line_values(&mut self) {
+        let entries = self.entries.iter().filter(|(_, entry)| entry.line.is_some());
+        for key in Vec::from_iter(entries.map(|(key, _)| key)) {
+            self.replace_value(key, None);
+            self[key].write_back_value = None;
+        }
+        self.released_bodies.clear();
+    }
+
     pub fn has_value(&self, sector: u32, location: HomeLocation) -> bool {
         self.has_resident_value(location)
             || self.find_key(sector).is_some_and(|key| self[key].value.is_some())
@@ -162,7 +250,10 @@ impl SectorTable {
     /// Keeps the value of a sector that has no entry, if the whole volume stays in memory.
     pub fn add_resident_value(&mut self, location: HomeLocation, value: SectorValue) {
         match &mut self.retention {
-            Retention::All(values) => values.insert_value(location, value),
+            Retention::All(values) => {
+                self.resident_body_counts[location.home] += usize::from(has_body(&value));
+                values.insert_value(location, value);
+            }
             Retention::Cache(_) => self.release_value(Some(value)),
         }
     }
@@ -221,13 +312,12 @@ impl SectorTable {
     /// Finds or creates the entry of `sector`, and pins it.
     pub fn pin_sector(&mut self, sector: u32, location: HomeLocation) -> EntryKey {
         let key = self.index.find_key(sector).unwrap_or_else(|| {
+            let value = self.take_resident_value(location);
+            self.entry_body_counts[location.home] += usize::from(value.as_ref().is_some_and(has_body));
             let key = self.entries.insert(SectorEntry {
                 sector,
                 location,
-                value: match &mut self.retention {
-                    Retention::All(values) => values.take_value(location),
-                    Retention::Cache(_) => None,
-                },
+                value,
                 last_write: WritePosition::default(),
                 line: None,
                 release_token: 0,
@@ -260,28 +350,29 @@ impl SectorTable {
     pub fn unpin(&mut self, key: EntryKey) {
         self[key].pin_count -= 1;
         if self[key].pin_count == 0 {
+            *self.get_entry_counter(key) -= usize::from(self.entries[key].has_body());
             let entry = self.entries.remove(key);
             self.index.set_key(entry.sector, None);
             entry.value.into_iter().for_each(|value| self.add_resident_value(entry.location, value));
         }
     }
 
-    /// Tells the read cache that an operation uses the entry.
-    pub fn record_access(&mut self, key: EntryKey) {
-        let Retention::Cache(cache) = &mut self.retention else { return };
+    /// Tells the read cache that an operation uses the entry. Returns the evicted entry, which is still pinned.
+    #[must_use]
+    pub fn record_access(&mut self, key: EntryKey) -> Option<EntryKey> {
+        let Retention::Cache(cache) = &mut self.retention else { return None };
         let entry = &mut self.entries[key];
         if entry.residency != Residency::Absent {
             entry.residency = Residency::Referenced;
-            return;
+            return None;
         }
         entry.pin_count += 1;
         entry.residency = Residency::Unreferenced;
-        if let Some(evicted) = cache.insert(key, &mut self.entries) {
-            if let Some(later) = cache.peek_candidate(PREFETCH_DISTANCE / 2) {
-                self.index.prefetch_slot(self.entries[later].sector);
-            }
-            self.unpin(evicted);
+        let evicted = cache.insert(key, &mut self.entries)?;
+        if let Some(later) = cache.peek_candidate(PREFETCH_DISTANCE / 2) {
+            self.index.prefetch_slot(self.entries[later].sector);
         }
+        Some(evicted)
     }
 
     /// Drops `value`, but leaves the release of its body, a cache miss and perhaps a wipe, to `take_released_bodies`.

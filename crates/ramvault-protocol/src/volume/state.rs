@@ -11,12 +11,14 @@ use super::attach::{AttachProgress, Purpose};
 use super::bulk::BulkReads;
 use super::delay_estimate::DelayMeter;
 use super::export::Export;
+use super::fenced_values::FencedValues;
 use super::header::Header;
 use super::header_scan::HeaderScans;
 use super::lifecycle::LifecycleChange;
 use super::lines::LinePool;
 use super::majority_seal::LineCopies;
 use super::offer::OfferRead;
+use super::only_copy::QuorumCheck;
 use super::pool::Pool;
 use super::prefetch::PREFETCH_DISTANCE;
 use super::preload::Preload;
@@ -91,6 +93,10 @@ pub struct VolumeState<C> {
     pub(super) bulk_reads: BulkReads,
     pub(super) scans: HeaderScans,
     pub(super) line_copies: LineCopies,
+    pub(super) quorum_check: Option<QuorumCheck>,
+    /// The sum over the homes' `evicted_entries`.
+    pub(super) evicted_entry_count: usize,
+    pub(super) fenced_values: Option<Box<FencedValues>>,
     /// For each load that waits for a copy of a lost body, that body's header.
     pub(super) lost_headers: BTreeMap<EntryKey, Header>,
     pub(super) snapshots: Snapshots<C>,
@@ -149,6 +155,9 @@ impl<C> VolumeState<C> {
             bulk_reads: BulkReads::new(config.limits.preload_sectors),
             scans: HeaderScans::default(),
             line_copies: LineCopies::default(),
+            quorum_check: None,
+            evicted_entry_count: 0,
+            fenced_values: None,
             lost_headers: BTreeMap::new(),
             snapshots: Snapshots::default(),
             snapshot_header_reads: Pool::with_capacity(0),
@@ -230,7 +239,7 @@ impl<C> VolumeState<C> {
     /// Takes an event from the `ArrayWriter` of `array`, an index as in `VolumeLayout`.
     pub fn handle_event(&mut self, now: Timestamp, array: usize, event: ArrayEvent) {
         if matches!(self.status, VolumeStatus::Failed(_)) {
-            return;
+            return self.handle_fenced_event(array, event);
         }
         self.advance_clock(now);
         let is_answer = match &event {
@@ -250,11 +259,15 @@ impl<C> VolumeState<C> {
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
             ArrayEvent::MajoritySealed => self.handle_majority_seal(array),
             ArrayEvent::Committed { .. } => {}
-            ArrayEvent::Fenced { epoch } => self.fail_volume(VolumeError::Fenced { epoch }),
+            ArrayEvent::Fenced { epoch } => {
+                self.fail_volume(VolumeError::Fenced { epoch });
+                self.handle_fenced_event(array, ArrayEvent::Fenced { epoch });
+            }
             ArrayEvent::Acknowledged { token } => self.handle_commit(array, token),
             ArrayEvent::Confirmed { token } => {
                 self.arrays[array].confirmations.advance_to(token, &mut self.scheduler);
                 self.arrays[array].restart_read_silence(self.now);
+                self.release_evicted_entries(array);
             }
             ArrayEvent::Stable { token } => {
                 self.arrays[array].stable_waits.advance_to(token, &mut self.scheduler)
@@ -276,6 +289,7 @@ impl<C> VolumeState<C> {
                 if state.is_refusing != was_refusing {
                     self.handle_quorum_change(array);
                 }
+                self.release_evicted_entries(array);
                 self.retry_unproven_lines(array);
                 self.wake_recovery_waiters(array);
                 self.resume_write_back(array);

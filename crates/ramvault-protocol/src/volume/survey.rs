@@ -15,6 +15,7 @@ pub struct ArraySurvey {
     pub epoch: Epoch,
     pub lifecycle: Lifecycle,
     pub format: RecordFormat,
+    /// False only if a read quorum has no session with the owner.
     pub is_owner_connected: bool,
 }
 
@@ -36,7 +37,7 @@ impl<C> VolumeState<C> {
             epoch: probe.epoch,
             lifecycle: probe.lifecycle,
             format: probe.format,
-            is_owner_connected: probe.is_owner_connected,
+            is_owner_connected: !probe.is_owner_absent,
         })
     }
 

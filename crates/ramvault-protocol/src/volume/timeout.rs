@@ -32,6 +32,7 @@ impl<C> VolumeState<C> {
             call_deadline,
             self.snapshots.get_deadline(self.now),
             (!self.sectors.is_wiped()).then_some(self.now),
+            self.fenced_values.as_ref().filter(|values| values.has_pending_wipe()).map(|_| self.now),
         ])
     }
 
@@ -39,6 +40,7 @@ impl<C> VolumeState<C> {
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
         self.sectors.continue_wipe();
+        self.continue_fenced_wipe();
         self.finish_survey_if_complete();
         self.continue_standby();
         self.expire_attach();
@@ -52,6 +54,14 @@ impl<C> VolumeState<C> {
             self.expire_operations();
         }
         self.run_woken_operations();
+    }
+
+    /// Times out every open operation, whatever its deadline.
+    pub fn expire_all_operations(&mut self, now: Timestamp) {
+        self.advance_clock(now);
+        for id in self.scheduler.list_oldest_first() {
+            self.expire_operation(id, self.explain_timeout(&self.scheduler[id]));
+        }
     }
 
     fn expire_operations(&mut self) {

@@ -17,6 +17,7 @@ pub(super) struct Request {
     pub fixed_epoch: Option<Epoch>,
     pub min_epoch: Epoch,
     pub lifecycle: Lifecycle,
+    pub should_await_restore: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,9 +59,9 @@ impl ArrayWriter {
 
     /// Returns `None` while this writer could not use the array, so that it fences nobody in vain.
     fn create_attach_request(&self) -> Option<Attach> {
-        let Request { fixed_epoch, min_epoch, lifecycle } = self.get_request()?;
+        let Request { fixed_epoch, min_epoch, lifecycle, .. } = self.get_request()?;
         let epoch = fixed_epoch.unwrap_or(self.record.get_epoch().saturating_add(1).max(min_epoch));
-        self.has_read_quorum().then_some(Attach {
+        (self.has_read_quorum() && self.get_restore_wait_deadline().is_none()).then_some(Attach {
             epoch,
             challenge: None,
             spares_version_1_owner: false,
@@ -70,6 +71,7 @@ impl ArrayWriter {
 
     /// Sends each slot an `Attach` if it has given a challenge, and otherwise an `Inquire`.
     pub(super) fn send_attach_requests(&mut self) {
+        self.drive_restore_wait();
         let (request, has_quorum) = (self.create_attach_request(), self.has_read_quorum());
         let timeout = self.get_retry_timeout() * 2;
         let get_retry_time = |link: &Link| {
@@ -134,12 +136,11 @@ impl ArrayWriter {
         if self.record.majority_segment > old_record.majority_segment {
             self.restart_label_check();
         }
-        let was_attached = self.is_attached();
+        if self.is_attached() && self.record.majority_segment > old_record.majority_segment {
+            self.events.push_back(ArrayEvent::MajoritySealed);
+        }
         self.check_owner();
         if self.is_attached() {
-            if was_attached && self.record.majority_segment > old_record.majority_segment {
-                self.events.push_back(ArrayEvent::MajoritySealed);
-            }
             // A member that is still in the old segment would drop the messages that follow.
             for slot in self.record.get_occupied_slots().iter() {
                 self.send_to_slot(slot, Body::Record(self.record.clone()));

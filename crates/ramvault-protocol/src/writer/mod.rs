@@ -15,6 +15,7 @@ mod owner_query;
 mod probe;
 mod read;
 mod read_window;
+mod restore_wait;
 mod send;
 mod spares;
 
@@ -81,6 +82,7 @@ pub struct ArrayWriter {
     is_checking_lifecycle: bool,
     /// `None` before `QueryOwner`.
     owner_reports: Option<owner_query::OwnerReports>,
+    restore_wait: Option<restore_wait::RestoreWait>,
     lifecycle_request: Option<lifecycle::LifecycleRequest>,
     log: log::Log,
     waiters: commit::Waiters,
@@ -129,6 +131,7 @@ impl ArrayWriter {
             has_peer_quorum: None,
             is_checking_lifecycle: false,
             owner_reports: None,
+            restore_wait: None,
             lifecycle_request: None,
             log: log::Log::default(),
             waiters: commit::Waiters::default(),
@@ -182,15 +185,19 @@ impl ArrayWriter {
             ArrayCommand::ReportToStandby { slot, query, unavailable_arrays } => {
                 self.send_to_slot(slot, Body::OwnerReport { query, unavailable_arrays })
             }
-            ArrayCommand::Attach { epoch } => {
-                self.start_attach(attach::Request { fixed_epoch: epoch, ..Default::default() })
-            }
+            ArrayCommand::Attach { epoch } => self.start_attach(attach::Request {
+                fixed_epoch: epoch,
+                should_await_restore: epoch.is_some(),
+                ..Default::default()
+            }),
             ArrayCommand::AttachFirst { min_epoch } => {
                 self.start_attach(attach::Request { min_epoch, ..Default::default() })
             }
-            ArrayCommand::AttachInLifecycle { epoch, lifecycle } => {
-                self.start_attach(attach::Request { fixed_epoch: Some(epoch), min_epoch: 0, lifecycle })
-            }
+            ArrayCommand::AttachInLifecycle { epoch, lifecycle } => self.start_attach(attach::Request {
+                fixed_epoch: Some(epoch),
+                lifecycle,
+                ..Default::default()
+            }),
             ArrayCommand::ChangeLifecycle(lifecycle) => self.start_lifecycle_change(lifecycle),
             ArrayCommand::AnnounceExport => {
                 self.has_started_export = true;
@@ -269,6 +276,7 @@ impl ArrayWriter {
                         self.events.push_back(ArrayEvent::OwnerQuery { slot, query })
                     }
                     Body::OwnerReport { query, unavailable_arrays } => {
+                        self.handle_restore_report(query, &unavailable_arrays);
                         self.handle_owner_report(query, unavailable_arrays)
                     }
                     Body::Sealed => self.links[slot.index()].tally.is_sealed = true,
@@ -361,6 +369,7 @@ impl ArrayWriter {
             self.send_deadline,
             read_deadline,
             report_deadline,
+            self.get_restore_wait_deadline(),
             self.scan.find_deadline(),
             self.lag.deadline,
             self.availability.deadline,

@@ -1,7 +1,7 @@
 //! What members tell a signer before it asks for anything. None of it fences the owner.
 
 use super::ArrayWriter;
-use crate::{ArrayEvent, ArrayProbe};
+use crate::{ArrayEvent, ArrayProbe, SlotSet};
 
 impl ArrayWriter {
     pub(super) fn start_peer_check(&mut self) {
@@ -19,13 +19,23 @@ impl ArrayWriter {
         }
     }
 
+    fn find_ownerless_slots(&self) -> SlotSet {
+        self.select_slots(|link| link.presence.is_some_and(|presence| !presence.is_owner_connected))
+    }
+
+    /// Fewer members prove nothing: the joiners of a majority seal have never had a session with the owner.
+    pub(super) fn is_owner_absent(&self) -> bool {
+        self.record.owner.is_none()
+            || self.find_ownerless_slots().intersection(self.find_reachable_voters()).len()
+                >= self.geometry.read_quorum()
+    }
+
     /// Reports each change of the probe's result, once there is one.
     pub(super) fn update_probe(&mut self) {
         // No read quorum avoids this many members.
         let veto_count = self.geometry.loss_tolerance() + 1;
         self.update_peer_check();
-        let ownerless_slots =
-            self.select_slots(|link| link.presence.is_some_and(|presence| !presence.is_owner_connected));
+        let ownerless_slots = self.find_ownerless_slots();
         let is_reachable = self.has_read_quorum();
         let partitioned_slots =
             self.select_slots(|link| link.presence.is_some_and(|presence| presence.lacks_quorum));
@@ -35,9 +45,7 @@ impl ArrayWriter {
             is_partitioned: (!is_reachable || self.has_peer_quorum == Some(false))
                 && partitioned_slots.len() >= veto_count,
             is_owner_connected: self.record.owner.is_some() && ownerless_slots.len() < veto_count,
-            is_owner_absent: self.record.owner.is_none()
-                || ownerless_slots.intersection(self.find_reachable_voters()).len()
-                    >= self.geometry.read_quorum(),
+            is_owner_absent: self.is_owner_absent(),
             is_owner_report_pending: self.get_report_deadline().is_some(),
             has_peer_quorum: self.has_peer_quorum,
             lifecycle: self.record.lifecycle,

@@ -7,6 +7,7 @@ mod limits;
 mod losses;
 mod majority_seal;
 mod model;
+mod only_copy;
 mod ordering;
 mod overload;
 mod placement;

@@ -287,6 +287,8 @@ fn check_delayed_background_reads(should_free_memory: bool) {
     simulation.commit_writes(signer, 0..64);
     if should_free_memory {
         simulation.signers[signer].state.stop_keeping_volume();
+        simulation.drain_outputs(signer);
+        simulation.run_all_arrays(signer);
         assert!(simulation.signers[signer].state.get_resident_count() <= 4);
         // These reads are in flight when the delayed ones return.
         (0..64).for_each(|sector| _ = simulation.read(signer, sector));
@@ -311,8 +313,11 @@ fn a_signer_keeps_the_volume_while_a_home_is_unavailable() {
     let mut simulation =
         Simulation::new(64, 2, 4, VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() });
     let signer = simulation.attach_signer();
+    simulation.commit_writes(signer, 0..64);
     simulation.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
     simulation.signers[signer].state.stop_keeping_volume();
+    simulation.drain_outputs(signer);
+    simulation.run_all_arrays(signer);
     assert_eq!(simulation.signers[signer].state.get_resident_count(), 64);
 }
 
@@ -331,6 +336,7 @@ fn a_fenced_signer_wipes_the_volume_in_steps() {
     simulation.commit_writes(signer, 100..120);
     let reference_count = Arc::strong_count(&body);
     simulation.deliver_event(signer, CACHE, ArrayEvent::Fenced { epoch: 2 });
+    simulation.run_all_arrays(signer);
     assert_eq!(Arc::strong_count(&body), reference_count);
     simulation.advance_time(signer, Duration::ZERO);
     assert_eq!(Arc::strong_count(&body), reference_count - 1);
@@ -346,6 +352,8 @@ fn erasure_covers_a_value_that_a_freed_volume_has_yet_to_wipe() {
     simulation.submit(signer, Operation::Write(write));
     simulation.commit_writes(signer, 100..120);
     simulation.signers[signer].state.stop_keeping_volume();
+    simulation.drain_outputs(signer);
+    simulation.run_all_arrays(signer);
 
     let overwrite = simulation.write(signer, sector);
     simulation.run_all_arrays(signer);

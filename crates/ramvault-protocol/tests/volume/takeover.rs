@@ -10,7 +10,7 @@ use crate::model::UNAVAILABILITY;
 use crate::simulation::{CACHE, SECOND, Simulation, create_simulation};
 
 /// Returns the arrays that `owner` reports to a standby, if it answers.
-fn query_owner(simulation: &mut Simulation, owner: usize) -> Option<Vec<u32>> {
+pub fn query_owner(simulation: &mut Simulation, owner: usize) -> Option<Vec<u32>> {
     let (state, query) =
         (&mut simulation.signers[owner].state, OwnerQuery { standby: NodeKey([1; 32]), stamp: 1 });
     state.handle_event(simulation.now, CACHE, ArrayEvent::OwnerQuery { slot: Slot(0), query });
@@ -21,7 +21,7 @@ fn query_owner(simulation: &mut Simulation, owner: usize) -> Option<Vec<u32>> {
 }
 
 #[test]
-fn a_standby_waits_while_the_owner_restores_an_array_that_answers() {
+fn a_standby_waits_while_the_owner_restores_an_array() {
     for (array, is_silent) in [(CACHE, false), (1, false), (1, true)] {
         let mut simulation = create_simulation(WriteRouting::Automatic);
         let owner = simulation.attach_signer();
@@ -32,14 +32,15 @@ fn a_standby_waits_while_the_owner_restores_an_array_that_answers() {
             simulation.deliver_event(owner, array, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
         }
         let standby = simulation.start_signer();
-        for expected_epoch in if is_silent { 2..3 } else { 1..3 } {
+        for expected_epoch in 1..3 {
             let unavailable_arrays = query_owner(&mut simulation, owner).unwrap();
             simulation.deliver_event(standby, CACHE, ArrayEvent::OwnerReport { unavailable_arrays });
             simulation.run_all_arrays(standby);
             assert_eq!(simulation.arrays[CACHE].owner_epoch, expected_epoch);
+            simulation.deliver_event(owner, array, ArrayEvent::Availability(Ok(())));
             simulation.run_all_arrays(owner);
         }
-        assert_eq!(simulation.read_all_sectors(standby).is_empty(), !is_silent);
+        assert_eq!(simulation.read_all_sectors(standby), []);
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod labels;
 mod lost_bodies;
+mod only_copy;
 mod takeover;
 
 use std::collections::BTreeSet;
@@ -160,12 +161,12 @@ fn an_attach_that_has_timed_out_does_not_fence_the_owner() {
 }
 
 #[test]
-fn a_fenced_signer_keeps_no_plaintext_for_a_home_that_it_cannot_reach() {
+fn a_fenced_signer_keeps_no_plaintext_once_its_silent_home_has_answered() {
     let mut cluster = start_volume_cluster();
     let config = VolumeConfig { write_routing: WriteRouting::AlwaysDirect, ..VolumeConfig::default() };
     let mut signer = Signer::attach_with_config(&mut cluster, config);
     signer.update_counter(&mut cluster, 1);
-    cluster.isolate(&signer.get_writers()[..1]);
+    let outage = cluster.isolate(&signer.get_writers()[..1]);
     let body = Arc::new(SecretBytes::zeroed(signer.volume.get_layout().body_bytes()).into());
     let write = SectorWrite { sector: SECTOR.into(), body: Some(Arc::clone(&body)), expected_version: None };
     let write = signer.submit(Operation::Write(write));
@@ -175,6 +176,9 @@ fn a_fenced_signer_keeps_no_plaintext_for_a_home_that_it_cannot_reach() {
     signer.submit(Operation::Read { sector: SECTOR.into() });
     signer.run_until(&mut cluster, SETTLING_TIME, |_| false);
     assert_eq!(signer.volume.get_status(), &VolumeStatus::Failed(VolumeError::Fenced { epoch: 2 }));
+    assert_eq!(signer.volume.get_only_copy_count(), 1);
+    cluster.remove_rule(outage);
+    signer.run_until(&mut cluster, SETTLING_TIME, |_| false);
     // The cluster's oracle and this test each hold one reference.
     assert_eq!(Arc::strong_count(&body), 2);
 }

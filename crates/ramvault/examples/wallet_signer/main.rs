@@ -1,16 +1,16 @@
 //! A wallet signer that answers one JSON request per line. `docs/example-signer.md` is the guide.
 //!
-//! This file handles requests and failover, `signer.rs` the operations, and `wallet.rs` the sector's contents.
-//! Transfers between volumes add `channel.rs`, `message.rs` and `link.rs`.
+//! This file handles requests and failover, `shutdown.rs` the exit, `signer.rs` the operations, and `wallet.rs` the
+//! sector's contents. Transfers between volumes add `channel.rs`, `message.rs` and `link.rs`.
 
 mod channel;
 mod link;
 mod message;
+mod shutdown;
 mod signer;
 mod wallet;
 
 use std::io::{BufRead, Read, Write};
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::Parser;
@@ -107,10 +107,19 @@ fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
 /// Without `signer`, it takes over when a request reaches it. Attaching fences the previous signer, so a wrong
 /// failover decision costs time, never a counter.
 fn serve_requests(settings: &Settings, mut signer: Option<AttachedSigner>) -> anyhow::Result<()> {
+    let result = answer_requests(settings, &mut signer);
+    let Some(AttachedSigner { signer, backups }) = signer else { return result };
+    let backup_result = backups.filter(|_| result.is_ok()).map_or(Ok(()), BackupLoop::stop);
+    // Also after an error. After a close, `ramvault down` can rule out that this signer is only cut off.
+    shutdown::close_volume(&signer.volume)?;
+    result.and(backup_result.context("the last backup failed"))
+}
+
+fn answer_requests(settings: &Settings, signer: &mut Option<AttachedSigner>) -> anyhow::Result<()> {
     while let Some(line) = read_line(&mut std::io::stdin().lock())? {
-        // `exit_when_fenced` waits for this lock, so a request that has started gets its answer.
+        // `shutdown.rs` waits for this lock, so a request that has started gets its answer.
         let mut output = std::io::stdout().lock();
-        let result = run_request(&line, &mut signer, settings);
+        let result = run_request(&line, signer, settings);
         // Deriving a key pair and signing leave copies of the key on the stack.
         zeroize::zeroize_stack::<WIPED_STACK_BYTES>();
         let answer = match &result {
@@ -127,12 +136,6 @@ fn serve_requests(settings: &Settings, mut signer: Option<AttachedSigner>) -> an
             _ => {}
         }
     }
-    // After a close, `ramvault down` can rule out that this signer is only cut off.
-    if let Some(AttachedSigner { signer, backups }) = signer {
-        let backup_result = backups.map_or(Ok(()), BackupLoop::stop);
-        ramvault::block_on(signer.volume.close())?;
-        backup_result.context("the last backup failed")?;
-    }
     Ok(())
 }
 
@@ -140,24 +143,9 @@ fn start_signer(volume: Volume, settings: &Settings) -> anyhow::Result<AttachedS
     let backups = settings.backup_options.clone().map(|options| BackupLoop::start(&volume, options));
     // Only a lack of threads fails it, which says nothing about a request.
     let backups = backups.transpose().map_err(|error| Error::System(error.to_string()))?;
-    exit_when_fenced(&volume);
+    shutdown::exit_on_stop_signal(&volume).map_err(|error| Error::System(error.to_string()))?;
+    shutdown::exit_when_fenced(&volume);
     Ok(AttachedSigner { signer: Signer { volume }, backups })
-}
-
-/// Ends an idle process too. The volume proves each answer current, so an outage needs no timeout here.
-fn exit_when_fenced(volume: &Volume) {
-    /// Lets a request that is already queued start, so that its caller is told to retry.
-    const GRACE_PERIOD: Duration = Duration::from_secs(1);
-    let fenced = volume.wait_fenced(Duration::MAX);
-    std::thread::spawn(|| {
-        let error = ramvault::block_on(fenced);
-        if error != Error::Closed {
-            std::thread::sleep(GRACE_PERIOD);
-            let _output = std::io::stdout().lock();
-            writeln!(std::io::stderr(), "Error: {error}").ok();
-            std::process::exit(1);
-        }
-    });
 }
 
 /// Not inlined, so that its stack frame is among those that the caller wipes.

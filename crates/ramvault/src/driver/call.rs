@@ -11,7 +11,7 @@ use ramvault_protocol::volume::{
 use smallvec::SmallVec;
 
 use super::cutover::MigrationInput;
-use super::{Driver, UpdateLock};
+use super::{CloseOptions, Driver, UpdateLock};
 use crate::Error;
 use crate::operation::OutcomeSender;
 
@@ -32,7 +32,8 @@ pub(super) enum Input {
     FinishUpdate { id: OperationId, decision: UpdateDecision, sender: OutcomeSender, submit_time: Timestamp },
     CancelUpdate(OperationId),
     WaitFenced { timeout: Duration, sender: oneshot::Sender<Error> },
-    Close(oneshot::Sender<()>),
+    Close(CloseOptions, oneshot::Sender<()>),
+    OffersFinished,
     Migration(MigrationInput),
 }
 

@@ -72,13 +72,13 @@ impl Driver {
                 let call = Call::Operation(Ok(Operation::Read { sector: 0 }), sender);
                 successor.send_call(call, Some(self.clock_origin));
             }
-            Input::Close(_) => successor.send_input(input),
+            Input::Close(..) => successor.send_input(input),
             // `Closed` would tell a scan's caller that its `Volume` no longer serves.
             Input::Migration(input) => {
                 let lifecycle = Lifecycle::Retired { successor: self.successor_id.get().copied() };
                 input.refuse(Error::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }));
             }
-            Input::CancelUpdate(_) | Input::WaitFenced { .. } => {}
+            Input::CancelUpdate(_) | Input::WaitFenced { .. } | Input::OffersFinished => {}
         }
     }
 }
@@ -97,7 +97,7 @@ impl Owner {
         // The successor knows nothing of this volume's plaintext, and a close must not overtake an erasure.
         let needs_wipe = matches!(
             input,
-            Input::Call { call: Call::Operation(Ok(Operation::WaitErased { .. }), _), .. } | Input::Close(_)
+            Input::Call { call: Call::Operation(Ok(Operation::WaitErased { .. }), _), .. } | Input::Close(..)
         );
         if let Some(successor) = self.driver.successor.get().filter(|_| !needs_wipe || self.volume.is_wiped())
         {
@@ -111,7 +111,7 @@ impl Owner {
                 let deadline = deadline.or(Some(submit_time + self.volume.get_config().operation_timeout));
                 self.cutover.hold_input(Input::Call { call, submit_time, deadline }, deadline);
             }
-            Input::Close(_) => self.cutover.hold_input(input, None),
+            Input::Close(..) => self.cutover.hold_input(input, None),
             Input::FinishUpdate { .. } if has_retired => self.cutover.hold_input(input, None),
             _ => self.apply_input(now, input),
         }

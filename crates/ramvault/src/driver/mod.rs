@@ -12,6 +12,7 @@
 mod array;
 mod batches;
 mod call;
+mod close;
 mod completion;
 mod cutover;
 mod delivery;
@@ -21,6 +22,7 @@ mod group;
 mod home;
 mod mailbox;
 mod network;
+mod offers;
 mod owner;
 mod ownership;
 mod rounds;
@@ -44,6 +46,7 @@ use shuttle::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 pub(crate) use self::call::UpdateFunction;
 use self::call::{Call, Input, UpdateInput, UpdateInputSender};
+pub(crate) use self::close::CloseOptions;
 pub(crate) use self::descriptors::reserve_descriptors;
 pub(crate) use self::start::StateConstructor;
 use crate::metrics::Metrics;
@@ -178,9 +181,9 @@ impl Driver {
         match input {
             Input::Call { call, .. } => call.create_refusal(self.create_closed_error()).send(),
             Input::FinishUpdate { sender, .. } => drop(sender.send(Err(self.create_closed_error()))),
-            Input::Close(sender) if self.create_closed_error() == Error::Closed => _ = sender.send(()),
+            Input::Close(_, sender) if self.create_closed_error() == Error::Closed => _ = sender.send(()),
             Input::Migration(input) => input.refuse(self.create_closed_error()),
-            Input::Close(_) | Input::CancelUpdate(_) | Input::WaitFenced { .. } => {}
+            Input::Close(..) | Input::CancelUpdate(_) | Input::WaitFenced { .. } | Input::OffersFinished => {}
         }
     }
 
@@ -196,9 +199,13 @@ impl Driver {
 
     /// The receiver completes when the I/O threads have exited, and is canceled if one failed.
     pub fn start_close(&self) -> oneshot::Receiver<()> {
+        self.start_close_with_options(CloseOptions::default())
+    }
+
+    pub fn start_close_with_options(&self, options: CloseOptions) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
         self.close_time.get_or_init(Instant::now);
-        self.send_input(Input::Close(sender));
+        self.send_input(Input::Close(options, sender));
         receiver
     }
 

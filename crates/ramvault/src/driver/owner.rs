@@ -14,8 +14,10 @@ use smallvec::SmallVec;
 
 use super::array::{ArrayLinks, Reports};
 use super::call::{Call, Input, Request};
+use super::close::{Close, CloseOptions};
 use super::cutover::Cutover;
 use super::delivery::{Delivery, DeliveryQueue};
+use super::offers::Offers;
 use super::ownership::OwnershipWatch;
 use super::{Driver, mailbox};
 use crate::Error;
@@ -25,8 +27,6 @@ use crate::metrics::Metrics;
 const MAX_INPUTS_PER_ITERATION: usize = 256;
 /// What one prefetch loads must stay in the first-level cache.
 const PREFETCH_CHUNK_LENGTH: usize = 32;
-/// How long close waits for writes whose callers have timed out, and for write-backs in flight.
-const CLOSE_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) type AttachResult = Result<VolumeStatus, Error>;
 
@@ -57,12 +57,8 @@ pub(super) struct Owner {
     pub admitted_count: usize,
     /// They are joined at the first label.
     pub table_threads: Vec<JoinHandle<TableJob>>,
-    /// Not empty once the volume is closing.
-    close_senders: Vec<oneshot::Sender<()>>,
-    /// Set once a closing volume has no open operation.
-    close_deadline: Option<Timestamp>,
-    /// The volume's `get_unrestored_count` when `close_deadline` was set.
-    close_unrestored_count: u64,
+    pub close: Close,
+    pub offers: Offers,
     /// How long to poll instead of sleep after an input.
     polling_duration: Duration,
 }
@@ -85,9 +81,8 @@ impl Owner {
             ownership: OwnershipWatch::default(),
             admitted_count: 0,
             table_threads: Vec::new(),
-            close_senders: Vec::new(),
-            close_deadline: None,
-            close_unrestored_count: 0,
+            close: Close::default(),
+            offers: Offers::default(),
             polling_duration,
         };
         (owner, attach_receiver)
@@ -104,10 +99,11 @@ impl Owner {
         }
         self.links.fill(ArrayLinks::default());
         self.publish_metrics(0);
-        let close_senders = mem::take(&mut self.close_senders);
+        let close_senders = mem::take(&mut self.close.senders);
         // Wipes the cached sectors. An operation that is still open ends with an unknown outcome.
         drop(self);
-        for input in inputs.close().into_iter().chain(close_senders.into_iter().map(Input::Close)) {
+        let closes = close_senders.into_iter().map(|sender| Input::Close(CloseOptions::default(), sender));
+        for input in inputs.close().into_iter().chain(closes) {
             driver.answer_after_exit(input);
         }
     }
@@ -136,18 +132,20 @@ impl Owner {
                 }
                 self.release_held_inputs(now);
                 self.apply_inputs(now, &mut inputs);
+                self.expire_operations_if_close_is_overdue(now);
                 self.collect_completions(now);
                 self.check_ownership(now);
-                while let Some((array, command)) = self.volume.poll_command() {
-                    arrays.queue_command(now, array, command);
-                }
+                self.continue_offers();
+                self.queue_commands(now, arrays);
                 self.deliver_answers(arrays);
                 if self.advance_close(now) || self.finish_hand_over(mailbox) {
                     return;
                 }
+                // A close and a memory shortage ask the arrays for their quorums.
+                self.queue_commands(now, arrays);
                 let deadlines = [
                     self.volume.poll_timeout(),
-                    self.close_deadline,
+                    self.close.get_deadline(now),
                     self.cutover.get_deadline(),
                     self.ownership.get_deadline(),
                 ];
@@ -161,6 +159,12 @@ impl Owner {
             }
             arrays.wait_for_input(if can_sleep { deadline } else { Timestamp::ZERO });
             mailbox.finish_sleep();
+        }
+    }
+
+    fn queue_commands(&mut self, now: Timestamp, arrays: &mut impl Arrays) {
+        while let Some((array, command)) = self.volume.poll_command() {
+            arrays.queue_command(now, array, command);
         }
     }
 
@@ -222,13 +226,8 @@ impl Owner {
             Input::CancelUpdate(id) => self.volume.cancel_update(now, id),
             Input::Migration(input) => self.apply_migration_input(now, input),
             Input::WaitFenced { timeout, sender } => self.add_fence_waiter(now, timeout, sender),
-            Input::Close(sender) => {
-                self.close_senders.retain(|sender| !sender.is_canceled());
-                self.close_senders.push(sender);
-                // A migration's inputs are refused from now on, so no operation may wait for one.
-                self.volume.cancel_export();
-                self.volume.close_snapshots();
-            }
+            Input::Close(options, sender) => self.begin_close(options, sender),
+            Input::OffersFinished => self.offers.handle_thread_exit(),
         }
     }
 
@@ -280,26 +279,5 @@ impl Owner {
     fn refuse_call(&mut self, call: Call, error: Error) {
         let error = self.report_error(error);
         self.deliveries.next.answers.push(call.create_refusal(error));
-    }
-
-    pub fn is_closing(&self) -> bool {
-        !self.close_senders.is_empty()
-    }
-
-    /// Returns whether the volume has finished closing.
-    fn advance_close(&mut self, now: Timestamp) -> bool {
-        let open_count = self.volume.get_open_operation_count() + self.deliveries.open_job_count;
-        if !self.is_closing() || open_count > 0 {
-            return false;
-        }
-        // This process may have the only copy of the sectors that it is restoring.
-        let unrestored_count = self.volume.get_unrestored_count();
-        if mem::replace(&mut self.close_unrestored_count, unrestored_count) != unrestored_count {
-            self.close_deadline = Some(now + self.volume.get_config().attach_timeout);
-        }
-        let deadline = *self.close_deadline.get_or_insert(now + CLOSE_IDLE_TIMEOUT);
-        !matches!(self.volume.get_status(), VolumeStatus::Serving { .. })
-            || self.volume.is_idle()
-            || deadline <= now
     }
 }

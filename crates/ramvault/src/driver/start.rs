@@ -128,6 +128,7 @@ impl Driver {
         }
         let (mut owner, attach_receiver) = Owner::new(Arc::clone(&driver), volume, polling_duration);
         owner.table_threads = table_threads;
+        owner.offers.volume_files = Some(Arc::new((credential.clone(), addresses.clone())));
         let cpus = options.tuning.volume_thread_cpus.clone();
         let run_thread = move || {
             set_thread_cpus(&cpus);

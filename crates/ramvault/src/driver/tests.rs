@@ -68,9 +68,11 @@ impl ModelArrays {
         let home_event = Arc::new(Event::default());
         let (commands, command_receiver) = create_mailbox(home_event.create_wake_function());
         let answer_command = move |command| match command {
-            ArrayCommand::Probe => {
-                Some(ArrayEvent::Probed(ArrayProbe { is_reachable: true, ..Default::default() }))
-            }
+            ArrayCommand::Probe => Some(ArrayEvent::Probed(ArrayProbe {
+                is_reachable: true,
+                is_owner_absent: true,
+                ..Default::default()
+            })),
             ArrayCommand::Attach { .. } | ArrayCommand::AttachFirst { .. } => {
                 Some(ArrayEvent::Attached { epoch: 1 })
             }
@@ -374,9 +376,11 @@ impl Arrays for IterationCounter<'_> {
                 *self.has_read = true;
                 std::panic::resume_unwind(Box::new(()))
             }
-            ArrayCommand::Probe => {
-                ArrayEvent::Probed(ArrayProbe { is_reachable: true, ..Default::default() })
-            }
+            ArrayCommand::Probe => ArrayEvent::Probed(ArrayProbe {
+                is_reachable: true,
+                is_owner_absent: true,
+                ..Default::default()
+            }),
             ArrayCommand::Attach { .. } | ArrayCommand::AttachFirst { .. } => {
                 ArrayEvent::Attached { epoch: 1 }
             }

@@ -76,6 +76,11 @@ impl Metrics {
                 counters.unrestored_sector_count,
             ),
             (
+                "ramvault_client_only_copy_sectors",
+                "Sectors of which this signer may have the only copy.",
+                counters.only_copy_sector_count,
+            ),
+            (
                 "ramvault_client_backfill_sectors",
                 "Sectors left to check for a missing header.",
                 counters.backfill_sector_count,

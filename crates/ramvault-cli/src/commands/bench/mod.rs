@@ -70,7 +70,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     // The signer would answer from its memory. A migration's target has loaded what it has from its members.
     let successor = match arguments.verify && !has_migration && target.permanent_error().is_none() {
         true => {
-            block_on(target.volume().close())?;
+            crate::arguments::close_command_volume(target.volume())?;
             let volume = attach_with_options(Options {
                 read_cache_sectors: 0,
                 keep_volume_in_memory: false,
@@ -103,7 +103,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         bail!("the run ended early: {error}");
     }
     // Otherwise the next run would begin with this one's write-back.
-    block_on(checker.volume().close())?;
+    crate::arguments::close_command_volume(checker.volume())?;
     fault_result.and(verification_result).and(balance_result)
 }
 
@@ -156,7 +156,7 @@ fn measure_load(
         let was_interrupted = is_interrupted.load(Ordering::Relaxed);
         may_exit.store(true, Ordering::Relaxed);
         if was_interrupted && (migration_thread.is_some() || backup_thread.is_some()) {
-            block_on(target.volume().close())?;
+            crate::arguments::close_command_volume(target.volume())?;
         }
         ensure!(!was_interrupted, "interrupted after {elapsed_s:.1} s");
         let migration =

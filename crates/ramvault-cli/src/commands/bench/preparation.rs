@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use ramvault::{Credential, Volume, block_on};
+use ramvault::{Credential, Volume};
 use ramvault_harness::load::{OperationKind, SectorSurvey, VolumeTarget, Workload};
 
 use super::Arguments;
@@ -40,7 +40,7 @@ pub fn prepare_volume(
         };
         let bar = create_progress_bar("Filling sectors", survey.get_empty_count());
         target.fill(&survey, |count| bar.inc(count)).context("cannot fill the volume")?;
-        block_on(target.volume().close())?;
+        crate::arguments::close_command_volume(target.volume())?;
         return replace_signer(&target, attach_volume()?, credential, arguments, workload);
     }
     write_marker(epoch, credential, arguments, workload)?;

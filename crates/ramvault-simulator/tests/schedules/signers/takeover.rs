@@ -15,7 +15,7 @@ use crate::scripted_signer::{CACHE_ARRAY, Signer, create_volume_config, start_vo
 
 const STEP: Duration = Duration::from_millis(1);
 
-fn run_signers(cluster: &mut Cluster, mut signers: [&mut Signer; 2], duration: Duration) {
+pub fn run_signers(cluster: &mut Cluster, mut signers: [&mut Signer; 2], duration: Duration) {
     let end = cluster.get_time() + duration;
     while cluster.get_time() < end {
         signers.iter_mut().for_each(|signer| _ = signer.run_until(cluster, Duration::ZERO, |_| true));

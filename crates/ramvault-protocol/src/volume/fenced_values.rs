@@ -1,0 +1,225 @@
+//! What a fenced signer does with its values. It keeps those of each array until that has shown a quorum, because the
+//! successor has no copy (`journal/only-copy.md`).
+//!
+//! It rewrites a home that it still owns after a majority seal. That is as safe as a signer whose notice of its
+//! successor is late: the successor uses no sector of a home before it has fenced that home.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use super::array::ArrayWrites;
+use super::header::encode_value;
+use super::sectors::SectorTable;
+use super::{HomeLocation, SectorValue, VolumeState, VolumeStatus};
+use crate::{ArrayCommand, ArrayEvent, RESTORE_OBJECTION, SectorIndex};
+
+/// The indexes that one `handle_timeout` wipes.
+const WIPE_STEP_LENGTH: u32 = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// No majority seal is known. The values are redundant once the confirmation `token` has arrived.
+    Confirming { token: u64 },
+    /// After a majority seal. Only a home is rewritten, because the successor owns the cache array.
+    Restoring { next_index: u32 },
+    /// The successor has attached before the restore ended, so only the version proof can take the values.
+    AwaitingOffer,
+}
+
+struct KeptArray {
+    phase: Phase,
+    is_available: bool,
+    last_write_token: u64,
+    has_open_rewrites: bool,
+}
+
+pub(super) struct FencedValues {
+    sectors: SectorTable,
+    /// Not empty.
+    kept_arrays: BTreeMap<usize, KeptArray>,
+    /// The homes that are no longer kept, each with the next index to wipe.
+    wipe_cursors: Vec<(usize, u32)>,
+}
+
+impl FencedValues {
+    pub fn count_kept_bodies(&self) -> u64 {
+        self.kept_arrays.keys().map(|&array| self.sectors.get_body_count(array) as u64).sum()
+    }
+
+    pub fn has_pending_wipe(&self) -> bool {
+        !self.wipe_cursors.is_empty() || !self.sectors.is_wiped()
+    }
+
+    pub fn is_kept(&self, array: usize) -> bool {
+        self.kept_arrays.contains_key(&array)
+    }
+}
+
+impl<C> VolumeState<C> {
+    /// Takes the sectors of a volume that is being fenced, if it may have an only copy.
+    pub(super) fn keep_fenced_values(&mut self) {
+        if !matches!(self.status, VolumeStatus::Serving { .. }) {
+            return;
+        }
+        let mut kept_arrays = BTreeMap::new();
+        for array in 0..self.arrays.len() {
+            if self.has_restorable_bodies(array) {
+                // Members also report a successor only in answer to a request.
+                let token = self.arrays[array].confirmations.issue_token();
+                self.commands.push_back((array, ArrayCommand::Confirm { token }));
+                let phase = if self.is_restoring(array) {
+                    Phase::Restoring { next_index: 0 }
+                } else {
+                    Phase::Confirming { token }
+                };
+                let state = &self.arrays[array];
+                let (is_available, last_write_token) = (!state.is_refusing, state.commits.get_last_token());
+                kept_arrays.insert(
+                    array,
+                    KeptArray { phase, is_available, last_write_token, has_open_rewrites: false },
+                );
+            }
+        }
+        if kept_arrays.is_empty() {
+            return;
+        }
+        let unkept_arrays =
+            Vec::from_iter((0..self.arrays.len()).filter(|array| !kept_arrays.contains_key(array)));
+        let sectors = mem::replace(&mut self.sectors, SectorTable::create_empty());
+        self.fenced_values = Some(Box::new(FencedValues { sectors, kept_arrays, wipe_cursors: Vec::new() }));
+        unkept_arrays.into_iter().for_each(|array| self.start_fenced_wipe(array));
+        (0..self.layout.home_count()).for_each(|home| self.continue_fenced_restore(home));
+    }
+
+    /// Takes every event of a volume that has failed.
+    pub(super) fn handle_fenced_event(&mut self, array: usize, event: ArrayEvent) {
+        let Some(values) = &mut self.fenced_values else { return };
+        let Some(kept) = values.kept_arrays.get_mut(&array) else { return };
+        match (event, kept.phase) {
+            (ArrayEvent::MajoritySealed, _) => kept.phase = Phase::Restoring { next_index: 0 },
+            (ArrayEvent::Fenced { .. }, Phase::Restoring { .. }) => kept.phase = Phase::AwaitingOffer,
+            (ArrayEvent::Fenced { .. } | ArrayEvent::WrongLifecycle(_) | ArrayEvent::LifecycleChanged, _) => {
+                self.release_fenced_array(array)
+            }
+            (ArrayEvent::Confirmed { token }, Phase::Confirming { token: expected }) if token >= expected => {
+                self.release_fenced_array(array)
+            }
+            (ArrayEvent::Acknowledged { token }, _) => {
+                kept.has_open_rewrites &= token < kept.last_write_token
+            }
+            (ArrayEvent::Availability(Err(cause)), _) if cause.is_lost() => {
+                let arrays = if array == self.layout.cache_array() { 0..=array } else { array..=array };
+                arrays.for_each(|array| self.release_fenced_array(array));
+            }
+            (ArrayEvent::Availability(availability), _) => kept.is_available = availability.is_ok(),
+            (ArrayEvent::OwnerQuery { slot, query }, phase) => {
+                let is_restoring = matches!(phase, Phase::Restoring { .. });
+                let unavailable_arrays = Vec::from_iter(is_restoring.then_some(RESTORE_OBJECTION));
+                self.commands
+                    .push_back((array, ArrayCommand::ReportToStandby { slot, query, unavailable_arrays }));
+            }
+            _ => {}
+        }
+        if array != self.layout.cache_array() {
+            self.continue_fenced_restore(array);
+        }
+    }
+
+    /// Sends `home` its next batch of values under their versions, or releases it after the last one.
+    fn continue_fenced_restore(&mut self, home: usize) {
+        let Some(values) = self.fenced_values.as_deref_mut() else { return };
+        let Some(KeptArray {
+            phase: Phase::Restoring { next_index },
+            is_available: true,
+            has_open_rewrites: has_open_rewrites @ false,
+            last_write_token,
+        }) = values.kept_arrays.get_mut(&home)
+        else {
+            return;
+        };
+        let mut remaining_count = self.config.limits.preload_sectors;
+        while remaining_count > 0 && *next_index < self.layout.get_home_sector_count() {
+            let location = HomeLocation { home, index: SectorIndex(*next_index) };
+            *next_index += 1;
+            if let Some(sector) = self.layout.find_sector(location)
+                && let Some(value) = values.sectors.find_home_body(sector, location)
+            {
+                let plaintext = encode_value(sector, value, &self.zero_body);
+                let writes = ArrayWrites::from_buf([(location.index, Some(plaintext))]);
+                (*last_write_token, *has_open_rewrites) = (*last_write_token + 1, true);
+                self.commands.push_back((home, ArrayCommand::Write { token: *last_write_token, writes }));
+                self.counters.rewrite_count += 1;
+                remaining_count -= 1;
+            }
+        }
+        if !*has_open_rewrites {
+            self.release_fenced_array(home);
+        }
+    }
+
+    /// Returns the values of a fenced volume that only `Operation::OfferCopies` of a later attach can restore. The
+    /// caller then has their only copy.
+    pub fn take_unrestored_copies(&mut self) -> Vec<(u64, SectorValue)> {
+        let Some(values) = &self.fenced_values else { return Vec::new() };
+        let arrays = values.kept_arrays.iter().filter(|(_, kept)| kept.phase == Phase::AwaitingOffer);
+        let (arrays, mut copies) = (Vec::from_iter(arrays.map(|(&array, _)| array)), Vec::new());
+        for &array in &arrays {
+            if array == self.layout.cache_array() {
+                // The line has one of the two, because an open write may have committed.
+                for (_, entry) in values.sectors.iter().filter(|(_, entry)| entry.line.is_some()) {
+                    let committed =
+                        entry.write_back_value.iter().filter(|&value| Some(value) != entry.value.as_ref());
+                    copies.extend(
+                        committed.chain(&entry.value).map(|value| (entry.sector.into(), value.clone())),
+                    );
+                }
+                continue;
+            }
+            copies.extend((0..self.layout.get_home_sector_count()).filter_map(|index| {
+                let location = HomeLocation { home: array, index: SectorIndex(index) };
+                let sector = self.layout.find_sector(location)?;
+                Some((sector.into(), values.sectors.find_home_body(sector, location)?.clone()))
+            }));
+        }
+        arrays.into_iter().for_each(|array| self.release_fenced_array(array));
+        copies
+    }
+
+    fn release_fenced_array(&mut self, array: usize) {
+        if self.fenced_values.as_mut().and_then(|values| values.kept_arrays.remove(&array)).is_none() {
+            return;
+        }
+        self.commands.retain(|&(other, _)| other != array);
+        self.commands.push_back((array, ArrayCommand::Stop));
+        match self.fenced_values.take_if(|values| values.kept_arrays.is_empty()) {
+            Some(values) => {
+                self.sectors = values.sectors;
+                self.sectors.clear();
+            }
+            None => self.start_fenced_wipe(array),
+        }
+    }
+
+    /// Another array may be kept for hours, and this one's values include keys that the successor deletes.
+    fn start_fenced_wipe(&mut self, array: usize) {
+        let values = self.fenced_values.as_mut().expect("another array is kept");
+        if array == self.layout.cache_array() {
+            values.sectors.wipe_line_values();
+        } else {
+            values.wipe_cursors.push((array, 0));
+        }
+    }
+
+    pub(super) fn continue_fenced_wipe(&mut self) {
+        let Some(values) = self.fenced_values.as_deref_mut() else { return };
+        values.sectors.continue_wipe();
+        let Some((home, start)) = values.wipe_cursors.pop() else { return };
+        let end = self.layout.get_home_sector_count().min(start.saturating_add(WIPE_STEP_LENGTH));
+        for location in (start..end).map(|index| HomeLocation { home, index: SectorIndex(index) }) {
+            if let Some(sector) = self.layout.find_sector(location) {
+                values.sectors.wipe_home_value(sector, location);
+            }
+        }
+        values.wipe_cursors.extend((end < self.layout.get_home_sector_count()).then_some((home, end)));
+    }
+}

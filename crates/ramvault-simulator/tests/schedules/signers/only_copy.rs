@@ -1,0 +1,95 @@
+//! A second signer arrives while the first has the only copy of a home.
+
+use std::time::Duration;
+
+use ramvault_protocol::volume::{
+    OfferMode, Operation, UnavailableCause, VolumeConfig, VolumeError, VolumeStatus, VolumeVersion,
+    WriteRouting,
+};
+use ramvault_simulator::Cluster;
+
+use super::takeover::run_signers;
+use crate::script::{SECTOR, SETTLING_TIME};
+use crate::scripted_signer::{CACHE_ARRAY, Signer, start_volume_cluster};
+
+const HOME: usize = 0;
+const OUTAGE_DURATION: Duration = Duration::from_secs(6);
+
+/// Returns a signer that has the counter 1 in memory, after 6 members of its home have crashed.
+fn crash_home_of_idle_signer() -> (Cluster, Signer, VolumeVersion) {
+    let mut cluster = start_volume_cluster();
+    let config = VolumeConfig { write_routing: WriteRouting::AlwaysDirect, ..VolumeConfig::default() };
+    let mut owner = Signer::attach_with_config(&mut cluster, config);
+    let version = owner.update_counter(&mut cluster, 1);
+    owner.submit(Operation::WaitErased { sector: SECTOR.into(), version });
+    owner.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    cluster.get_members(HOME)[..6].iter().for_each(|&member| cluster.kill(member));
+    (cluster, owner, version)
+}
+
+fn recover_home(cluster: &mut Cluster) {
+    let members = cluster.get_members(HOME);
+    (0..6).for_each(|slot| _ = cluster.restart_member(HOME, slot));
+    cluster.order_recovery(HOME, &members[..6]);
+}
+
+/// The owner looks dead to the cache array for as long as the successor's attach takes, and then learns of it.
+fn take_over_during_outage(cluster: &mut Cluster, owner: &mut Signer) -> Signer {
+    let members = cluster.get_members(CACHE_ARRAY);
+    members.iter().for_each(|&member| cluster.set_owner_connected(member, false));
+    let successor = Signer::attach(cluster);
+    members.iter().for_each(|&member| cluster.set_owner_connected(member, true));
+    let read = owner.submit(Operation::Read { sector: SECTOR.into() });
+    assert_eq!(
+        owner.wait_for_result(cluster, read, SETTLING_TIME),
+        Some(Err(VolumeError::Fenced { epoch: 2 }))
+    );
+    successor
+}
+
+#[test]
+fn a_forced_attach_before_the_recovery_fails_and_names_the_only_copy() {
+    let (mut cluster, mut owner, version) = crash_home_of_idle_signer();
+    let mut second = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    run_signers(&mut cluster, [&mut owner, &mut second], OUTAGE_DURATION);
+    second.volume.handle_timeout(VolumeConfig::default().attach_timeout);
+    let expected = VolumeStatus::Failed(VolumeError::Unavailable(UnavailableCause::RestoringSigner));
+    assert_eq!(second.volume.get_status(), &expected);
+    recover_home(&mut cluster);
+    run_signers(&mut cluster, [&mut owner, &mut second], OUTAGE_DURATION);
+    assert_eq!(Signer::attach(&mut cluster).read_counter(&mut cluster), (version, 1));
+}
+
+#[test]
+fn a_successor_attaches_a_recovered_home_after_the_fenced_signer_has_restored_it() {
+    let (mut cluster, mut owner, version) = crash_home_of_idle_signer();
+    let mut successor = take_over_during_outage(&mut cluster, &mut owner);
+    // The rewrite takes longer than a silent owner may.
+    let (writer, next_version) = (owner.get_writers()[HOME], cluster.get_commit(HOME).next());
+    let rewrites = cluster.drop_messages(move |envelope| {
+        envelope.from == writer && crate::script::carries_entry(envelope, next_version)
+    });
+    recover_home(&mut cluster);
+    run_signers(&mut cluster, [&mut owner, &mut successor], OUTAGE_DURATION);
+    assert_eq!((cluster.get_record(HOME).get_epoch(), owner.volume.get_only_copy_count()), (1, 1));
+    cluster.remove_rule(rewrites);
+    run_signers(&mut cluster, [&mut owner, &mut successor], OUTAGE_DURATION);
+    assert_eq!(successor.read_counter(&mut cluster), (version, 1));
+    assert_eq!(owner.volume.get_only_copy_count(), 0);
+}
+
+#[test]
+fn a_signer_that_is_cut_off_during_the_recovery_keeps_its_copy_for_the_version_proof() {
+    let (mut cluster, mut owner, version) = crash_home_of_idle_signer();
+    let mut successor = take_over_during_outage(&mut cluster, &mut owner);
+    let outage = cluster.isolate(&owner.get_writers());
+    recover_home(&mut cluster);
+    run_signers(&mut cluster, [&mut owner, &mut successor], OUTAGE_DURATION);
+    assert_eq!(cluster.get_record(HOME).get_epoch(), 2, "a silent owner blocks the home");
+    cluster.remove_rule(outage);
+    run_signers(&mut cluster, [&mut owner, &mut successor], OUTAGE_DURATION);
+    let copies = owner.volume.take_unrestored_copies();
+    let offer = successor.submit(Operation::OfferCopies { copies, mode: OfferMode::Restore });
+    successor.wait_for_result(&mut cluster, offer, SETTLING_TIME).unwrap().unwrap();
+    assert_eq!(successor.read_counter(&mut cluster), (version, 1));
+}

@@ -1,0 +1,73 @@
+//! Every exit closes the volume first, because this process may have the only copy of a wallet.
+
+use std::io::Write;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use ramvault::{Error, Volume};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+const WARNING_DELAY: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// Lets a request that is already queued start, so that its caller is told to retry.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
+
+/// A stop signal forces the exit only after an earlier one, and after this is set.
+static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+
+/// Says why, if the close has to wait.
+pub fn close_volume(volume: &Volume) -> Result<(), Error> {
+    let (_close_sender, close_receiver) = mpsc::channel::<()>();
+    let observed_volume = volume.clone();
+    std::thread::spawn(move || {
+        let mut delay = WARNING_DELAY;
+        while close_receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+            let sector_count = observed_volume.get_metrics().only_copy_sector_count;
+            if sector_count > 0 {
+                HAS_WARNED.store(true, SeqCst);
+                delay = WARNING_INTERVAL;
+                tracing::warn!(
+                    "not exiting: this signer may have the only copy of {sector_count} sectors; restore the network \
+                     or run `ramvault recover`; a second SIGTERM ends it, and risks those sectors"
+                );
+            }
+        }
+    });
+    ramvault::block_on(volume.close())
+}
+
+/// Ends an idle process too. The volume proves each answer current, so an outage needs no timeout here.
+pub fn exit_when_fenced(volume: &Volume) {
+    let volume = volume.clone();
+    std::thread::spawn(move || {
+        let error = ramvault::block_on(volume.wait_fenced(Duration::MAX));
+        if error != Error::Closed {
+            std::thread::sleep(GRACE_PERIOD);
+            close_volume(&volume).ok();
+            let _output = std::io::stdout().lock();
+            writeln!(std::io::stderr(), "Error: {error}").ok();
+            std::process::exit(1);
+        }
+    });
+}
+
+pub fn exit_on_stop_signal(volume: &Volume) -> std::io::Result<()> {
+    let (mut signals, volume) = (Signals::new([SIGINT, SIGTERM])?, volume.clone());
+    std::thread::spawn(move || {
+        let Some(signal) = signals.forever().next() else { return };
+        let closing_volume = volume.clone();
+        // The status of a process that the signal has killed. A caller that does not read must not delay the exit.
+        std::thread::spawn(move || {
+            close_volume(&closing_volume).ok();
+            std::process::exit(128 + signal)
+        });
+        signals.forever().find(|_| HAS_WARNED.load(SeqCst));
+        let sector_count = volume.get_metrics().only_copy_sector_count;
+        tracing::error!("a second signal dropped what may be the only copy of {sector_count} sectors");
+        std::process::exit(1)
+    });
+    Ok(())
+}

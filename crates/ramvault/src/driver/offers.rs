@@ -1,0 +1,105 @@
+//! Offers a fenced signer's only copies to the version proof, through a new attach (`journal/only-copy.md`).
+//!
+//! That attach waits like a standby's, so it never fences the successor in turn.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::thread::Builder;
+use std::time::Duration;
+
+use futures_channel::oneshot;
+use futures_util::future::{Either, select};
+use ramvault_protocol::volume::SectorValue;
+
+use super::call::Input;
+use super::owner::Owner;
+use crate::{
+    Addresses, CopyOutcome, Credential, Error, MAX_OFFERED_COPIES, OfferMode, Options, Sector, Volume,
+    block_on,
+};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+type Copies = Vec<(u64, SectorValue)>;
+
+#[derive(Default)]
+pub(super) struct Offers {
+    /// `None` in a model without a network.
+    pub volume_files: Option<Arc<(Credential, Addresses)>>,
+    /// They wait for a thread.
+    queued_copies: Copies,
+    /// The number of copies that the thread has, and a sender whose drop ends it.
+    thread: Option<(usize, oneshot::Sender<()>)>,
+}
+
+impl Offers {
+    pub fn get_copy_count(&self) -> u64 {
+        (self.queued_copies.len() + self.thread.as_ref().map_or(0, |(count, _)| *count)) as u64
+    }
+
+    pub fn handle_thread_exit(&mut self) {
+        self.thread = None;
+    }
+}
+
+impl Owner {
+    pub fn continue_offers(&mut self) {
+        let offers = &mut self.offers;
+        offers.queued_copies.extend(self.volume.take_unrestored_copies());
+        if offers.queued_copies.is_empty() || offers.thread.is_some() {
+            return;
+        }
+        let Some(files) = offers.volume_files.clone() else { return };
+        let (copies, driver) = (offers.queued_copies.clone(), Arc::clone(&self.driver));
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let run_thread = move || {
+            offer_until_stopped(&files.0, &files.1, copies, stop_receiver);
+            driver.send_input(Input::OffersFinished);
+        };
+        // Otherwise the copies stay queued, and hold the close back.
+        if Builder::new().name("ramvault-offer".into()).spawn(run_thread).is_ok() {
+            offers.thread = Some((std::mem::take(&mut offers.queued_copies).len(), stop_sender));
+        }
+    }
+}
+
+fn offer_until_stopped(
+    credential: &Credential,
+    addresses: &Addresses,
+    mut copies: Copies,
+    mut stop: oneshot::Receiver<()>,
+) {
+    loop {
+        match block_on(select(&mut stop, pin!(attach_and_offer(credential, addresses, &mut copies)))) {
+            // A lost or retired volume never takes them.
+            Either::Left(_) | Either::Right((Err(Error::Lost { .. } | Error::InvalidArgument(_)), _)) => {
+                return;
+            }
+            Either::Right(_) => {}
+        }
+        if copies.is_empty() {
+            return;
+        }
+        std::thread::sleep(RETRY_INTERVAL);
+    }
+}
+
+/// Leaves in `copies` those that no array has judged.
+async fn attach_and_offer(
+    credential: &Credential,
+    addresses: &Addresses,
+    copies: &mut Copies,
+) -> Result<(), Error> {
+    let options = Options { read_cache_sectors: 0, keep_volume_if_it_fits: false, ..Options::default() };
+    let volume = Volume::wait_for_takeover(credential, addresses, options).await?;
+    let mut remaining_copies = Vec::new();
+    for batch in copies.chunks(MAX_OFFERED_COPIES) {
+        let offer = batch.iter().map(|(sector, value)| (*sector, Sector(value.clone()))).collect();
+        let outcomes = volume.offer_copies(offer, OfferMode::Restore).await?;
+        let unjudged = batch.iter().zip(outcomes).filter(|(_, outcome)| *outcome == CopyOutcome::Unavailable);
+        remaining_copies.extend(unjudged.map(|(copy, _)| copy.clone()));
+    }
+    *copies = remaining_copies;
+    // It has loaded only lines of other signers, and must leave the volume to the next one.
+    volume.force_close(Duration::MAX).await.map(drop)
+}
