@@ -37,7 +37,7 @@ These options were argued, and none is built.
 
 By reading, it can also vote on G+2 again, even outside an upgrade, so that this generation gets two contents.
 
-**Test.** `a_host_that_recovered_an_outdated_generation_confirms_no_placement`, for the confirmation.
+**Test.** `a_host_that_recovered_an_outdated_generation_confirms_no_placement`, for the confirmation. It is [fixed](restored-votes-decided-two-layouts.md).
 
 ## A seed that is not traced
 

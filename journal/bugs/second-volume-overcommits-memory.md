@@ -38,3 +38,15 @@ Resident reservations cannot close the gap: that memory is free from a process's
 **Tests.** All of `deployment/shared_machine.rs`, `reservations/locks.rs` and `a_charge_counts_only_under_the_limits_that_contain_its_process`.
 `a_second_volume_in_another_container_leaves_the_first_one_room` was expected to fail, and passes. Its fixed `/proc/meminfo` now has the real `MemTotal`, and it hides the locks of concurrent tests.
 `a_second_volume_in_another_container_leaves_room_for_one_of_an_earlier_release` hides all reservation locks, and is expected to fail.
+
+## After a reboot
+
+**Found by** a model tester, on real processes: a deployment that was created before the first one's daemons were back left 503 MiB reserved on machines with 400 MiB.
+
+**Fourth fix.** The argument above holds only for what the kernel keeps. Each host now also saves its plan in `/var/tmp`, and a survey charges it in full while that volume has no process. The file does not outlive its volume: `down` removes it, and it counts only while the host's state file exists and its address belongs to the machine. A volume on loopback saves none, because a reboot ends it.
+
+**Rejected.** The returning daemon could refuse to start its members. That covers containers too, but punishes the older volume just when it has lost members, and the available memory varies by itself.
+
+**Limits.** A daemon of 0.4.0 saves nothing. Containers see each other's files only with a shared `$RAMVAULT_RESERVATION_DIR` and network. A deployment that was abandoned without `down` keeps its memory until its directory is deleted.
+
+**Tests.** `a_second_volume_leaves_room_for_one_that_has_no_process_after_a_reboot` and `a_volume_whose_directory_is_deleted_reserves_nothing`.

@@ -4,9 +4,10 @@
 //! Each host has a [`HostAgent`], which sends a [`Report`] to the hosts of [`Plan::controllers`]. Their [`Controller`]s
 //! answer with [`Orders`], and the agent follows one of them. An order can only start a candidate at a standby of the
 //! agent's own plan, or ask a member on a standby to hand over, and the array decides both. So controllers need neither
-//! agreement nor stored state.
+//! agreement nor stored state. The plans themselves come from layouts, which hosts decide by [`agreement`].
 
 mod agent;
+pub mod agreement;
 mod controller;
 mod messages;
 mod plan;

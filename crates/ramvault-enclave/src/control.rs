@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use ramvault_channel::{Evidence, MinReleaseOrder, Refusal, ReleaseCertificate};
 use ramvault_protocol::{
-    ArrayId, DomainId, Genesis, MemberConfig, MemberStatus, NodeKey, PrefillKind, RecoverError, RecoverOrder,
-    Release, Slot, SlotSet, Timestamp,
+    ArrayId, DomainId, Epoch, Genesis, MemberConfig, MemberStatus, NodeKey, PrefillKind, RecoverError,
+    RecoverOrder, Release, Slot, SlotSet, Timestamp,
 };
 use ramvault_transport::{Address, TransportStatus};
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,9 @@ pub enum Request {
     ForMember { key: NodeKey, request: MemberRequest },
     /// Stops a member in any role, and starts to wipe it. An unknown key is no error.
     EndMember(NodeKey),
+    /// Like `EndMember`, but it has no effect if the member [has a signer](EnclaveStatus::has_new_signer). The member
+    /// handles no message between that check and its end.
+    EndUnusedMember { key: NodeKey, max_epoch: Epoch },
     /// Makes an enclave exit that has no assigned member.
     Exit,
     /// Makes the enclave exit whatever its members are, but only if it finds this queued behind a `GetStatus` or a
@@ -308,6 +311,13 @@ pub struct EnclaveStatus {
     /// The enclave's time, while the member needs [`MemberRequest::RenewJoinLease`] to join.
     #[serde(default)]
     pub lease_challenge: Option<Timestamp>,
+}
+
+impl EnclaveStatus {
+    /// Returns whether a signer is connected, or has attached with an epoch above `max_epoch`.
+    pub fn has_new_signer(&self, max_epoch: Epoch) -> bool {
+        self.is_owner_connected || self.member.record.get_epoch() > max_epoch
+    }
 }
 
 /// What is protected from being swapped to disk.

@@ -195,6 +195,17 @@ impl Enclave {
                 }
                 Err(_) => self.ended_members.extend(self.members.remove_member(key, EndCause::Requested)),
             },
+            Request::EndUnusedMember { key, max_epoch } => {
+                let member = self.members.get_assigned(key)?;
+                self.get_lane(member.array_id).run_job(move |lane, now| {
+                    if let Ok(Response::Status(status)) =
+                        lane.handle_request(now, key, MemberRequest::GetStatus)
+                        && !status.has_new_signer(max_epoch)
+                    {
+                        lane.end_member(now, key);
+                    }
+                })
+            }
             Request::Exit if self.count_assigned() > 0 => {
                 return Err(RequestError::NotEmpty { member_count: self.count_assigned() });
             }

@@ -186,7 +186,8 @@ impl ClusterDirectory {
     /// Removes what the host knows of its volume. Its keys and its log stay.
     pub(crate) fn remove_local_host_state(&self) -> Result<()> {
         let state_path = self.get_host_state_path(LOCAL_HOST_NAME);
-        let paths = ["votes.json", "drain.json"].map(|name| state_path.with_file_name(name));
+        let paths =
+            ["votes.json", "votes-stamp.json", "drain.json"].map(|name| state_path.with_file_name(name));
         paths.iter().chain([&state_path]).try_for_each(|path| remove_path(path))
     }
 }

@@ -3,8 +3,10 @@
 //! A daemon publishes its amount in the name of an abstract socket, which needs no disk and ends with the daemon.
 //! An enclave whose daemon publishes nothing, because it is stopped or older, is charged its largest possible plan.
 //! A volume in another container has no visible socket or process, and counts by its [`locks`].
+//! A volume without any process, as after a reboot, counts by its [`saved`] reservation.
 
 mod locks;
+mod saved;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::locks::{LockListing, compute_directory_tag};
 pub(crate) use self::locks::{LockedAmounts, ReservationLocks, compute_volume_tag};
+pub(crate) use self::saved::SavedReservation;
 use crate::ClusterDirectory;
 use crate::system::{get_anonymous_bytes, get_data_bytes};
 
@@ -182,7 +185,19 @@ pub(crate) fn survey_reservations(
     if does_meminfo_describe_machine() {
         add_hidden_reservations(&mut reservations, locked_amounts);
     }
+    add_saved_reservations(&mut reservations);
     reservations
+}
+
+/// Adds the whole plan of each volume that has none of `reservations`, and so no process.
+fn add_saved_reservations(reservations: &mut Vec<Reservation>) {
+    let running_tags = BTreeSet::from_iter(reservations.iter().map(|other| other.volume_tag));
+    for SavedReservation { volume, bytes, .. } in SavedReservation::list_all() {
+        let volume_tag = Some(compute_volume_tag(&volume));
+        if !running_tags.contains(&volume_tag) {
+            reservations.push(Reservation { volume_tag, charge: create_charge(None, bytes) });
+        }
+    }
 }
 
 /// Adds the part of each volume's `locked_amounts` that `reservations` does not cover yet.

@@ -15,8 +15,8 @@ pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
 
-    /// Further losses that every affected array must survive during the restart [default: 1; in three or four zones,
-    /// a whole zone]
+    /// Further losses that every affected array must survive during the restart [default: its largest
+    /// failure domain]
     #[arg(long, value_name = "N")]
     margin: Option<u8>,
 }
@@ -67,10 +67,13 @@ fn check_margin(
             .then(|| format!("array {index} could not lose the {count} in failure domain {domain}"))
     });
     let Some(risk) = domain_risk else { return Ok(reason) };
+    let advice = match cluster.is_zonal() {
+        true => "run `ramvault restart-host --drain`, which moves the slots first, or ",
+        false => "",
+    };
     ensure!(
-        explicit_margin.is_some() || !cluster.is_zonal(),
-        "unsafe: during the restart, {risk}; run `ramvault restart-host --drain`, which moves the slots first, or pass \
-         --margin {remaining_count} to accept that risk"
+        explicit_margin.is_some(),
+        "unsafe: during the restart, {risk}; {advice}pass --margin {remaining_count} to accept that risk"
     );
     Ok(format!("{reason}, but {risk}"))
 }

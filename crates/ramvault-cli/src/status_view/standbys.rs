@@ -25,15 +25,19 @@ pub(super) fn format_standby_summary(status: &ClusterStatus) -> Option<String> {
 
 /// Returns one line for each host whose slots occupy standbys, and one for each slot that cannot return.
 pub(super) fn format_occupied_standbys(status: &ClusterStatus) -> Vec<String> {
-    let mut hosts = BTreeMap::<&str, (usize, BTreeSet<&str>)>::new();
-    for standby in status.arrays.iter().flat_map(|array| &array.standbys) {
-        let Some(layout_host) = &standby.layout_host else { continue };
-        let (slot_count, standby_hosts) = hosts.entry(layout_host).or_default();
-        *slot_count += 1;
-        standby_hosts.insert(&standby.host);
+    let mut hosts = BTreeMap::<&str, (BTreeSet<_>, BTreeSet<&str>)>::new();
+    for (index, array) in status.arrays.iter().enumerate() {
+        for standby in &array.standbys {
+            let Some(layout_host) = &standby.layout_host else { continue };
+            // Several standbys may have an enclave for one slot.
+            let (slots, standby_hosts) = hosts.entry(layout_host).or_default();
+            slots.insert((index, standby.slot));
+            standby_hosts.insert(&standby.host);
+        }
     }
-    let format_line = |(host, (count, standby_hosts)): (&str, (usize, BTreeSet<&str>))| {
-        let (slots, standby_hosts) = (format_count(count, "slot"), Vec::from_iter(standby_hosts).join(", "));
+    let format_line = |(host, (slots, standby_hosts)): (&str, (BTreeSet<_>, BTreeSet<&str>))| {
+        let (slots, standby_hosts) =
+            (format_count(slots.len(), "slot"), Vec::from_iter(standby_hosts).join(", "));
         format!(
             "host {host} has {slots} on standbys of {standby_hosts}, until it returns or `move --dead` replaces it"
         )
@@ -63,4 +67,22 @@ pub fn format_standby_warning(status: &ClusterStatus) -> Option<String> {
             Vec::from_iter(hosts).join(", ")
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_slot_with_enclaves_on_two_standbys_counts_once() {
+        let standbys = ["h1", "h2"].map(|host| {
+            json!({"host": host, "address": "127.0.0.1:1", "is_free": false, "slot": 4, "layout_host": "h13"})
+        });
+        let array = json!({"role": "home", "state": "healthy", "loss_tolerance": 3, "members": [], "standbys": standbys});
+        let status = serde_json::from_value(json!({"capacity": 1, "hosts": [], "arrays": [array]})).unwrap();
+        let lines = format_occupied_standbys(&status);
+        assert!(lines[0].starts_with("host h13 has 1 slot on standbys of h1, h2"), "{lines:?}");
+    }
 }

@@ -156,3 +156,31 @@ fn a_minority_of_hosts_cannot_change_the_layout() {
     std::fs::remove_dir(&paths[0]).unwrap();
     assert_success(move_slots(&cluster));
 }
+
+#[test]
+fn a_host_with_restored_files_does_not_vote_beside_hosts_that_missed_its_vote() {
+    let (cluster, mut hosts) = TestDeployment::start(&["a", "b", "c", "d", "e"], "").create_volume(&[
+        "--arrays=1",
+        "--sectors=64",
+        "--standbys=0",
+    ]);
+    let host_path = hosts[2].directory().get_host_path("h2");
+    let paths = ["state.json", "votes.json", "votes-stamp.json"].map(|name| host_path.join(name));
+    let backup = Vec::from_iter(
+        paths.into_iter().chain([cluster.directory().join("layout.json")]).filter_map(|path| {
+            let content = std::fs::read(&path).ok()?;
+            Some((path, content))
+        }),
+    );
+    // The hosts h0 to h2 have a majority of the votes, and so have h2 to h4.
+    hosts[3..].iter_mut().for_each(|host| host.kill_daemon());
+    assert_success(cluster.run(&["assign-standbys", "--grace-seconds=40"]));
+    hosts[..3].iter_mut().for_each(|host| host.kill_daemon());
+    backup.iter().for_each(|(path, content)| std::fs::write(path, content).unwrap());
+    hosts[2..].iter_mut().for_each(|host| host.start());
+    assert_refusal(cluster.run(&["assign-standbys", "--grace-seconds=50"]), "has not recovered its votes");
+
+    hosts[..2].iter_mut().for_each(|host| host.start());
+    cluster.wait_for_status(|status| status.standby_policy.grace_seconds == 40);
+    assert_success(cluster.run(&["assign-standbys", "--grace-seconds=60"]));
+}

@@ -1,5 +1,7 @@
 //! `up` and `down` lose no volume by accident.
 
+mod new_signers;
+
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;

@@ -27,7 +27,7 @@ fn create_addition(source: &TestCluster, directory: &Path) -> Command {
     command
 }
 
-fn run_addition(source: &TestCluster, directory: &Path, arguments: &[&str]) -> Output {
+pub fn run_addition(source: &TestCluster, directory: &Path, arguments: &[&str]) -> Output {
     create_addition(source, directory).args(arguments).output().unwrap()
 }
 
@@ -99,11 +99,24 @@ fn volumes_share_enclaves_and_each_credential_opens_only_its_own() {
 }
 
 #[test]
+fn a_new_volume_changes_no_standby_policy() {
+    let (first, _hosts) = start_deployment(&["--grace-seconds=20"]);
+    for option in ["--standbys=0", "--grace-seconds=30"] {
+        let output =
+            run_addition(&first, tempfile::tempdir().unwrap().path(), &[&SIZE[..], &[option]].concat());
+        assert_refusal(output, "share --standbys 6 and --grace-seconds 20");
+    }
+    let _second = add_volume(&first, &[&SIZE[..], &["--grace-seconds=20"]].concat());
+    assert!(first.get_status().arrays.iter().all(|array| !array.standbys.is_empty()));
+}
+
+#[test]
 fn one_drain_and_one_upgrade_cover_every_volume() {
     let (first, _hosts) = start_deployment(&[]);
     let second = add_volume(&first, &SIZE);
     let loads = [&first, &second].map(|cluster| UpdateLoad::start(cluster.attach()));
-    assert!(run_for_text(&second, &["check-restart", "h0"]).starts_with("safe"));
+    assert_refusal(second.run(&["check-restart", "h0"]), "could not lose the 2 in failure domain");
+    assert!(run_for_text(&second, &["check-restart", "h0", "--margin=1"]).starts_with("safe"));
     assert_success(second.run(&["restart-host", "h0", "--drain", "--margin=1"]));
     let is_empty = |status: &ClusterStatus| {
         status.iter_members().all(|member| member.host != "h0" || member.pid.is_none())

@@ -141,6 +141,7 @@ fn a_move_and_a_rebalance_in_three_zones_need_no_option() {
     let load = UpdateLoad::start(cluster.attach());
     assert_success(cluster.run(&["move", "--from", "h0"]));
     wait_for_redundancy(&cluster, |status| !has_member(status, "h0"));
+    assert_success(cluster.run(&["readmit-host", "h0"]));
     assert_success(cluster.run(&["rebalance"]));
     assert!(has_member(&wait_for_standbys(&cluster), "h0"));
     load.verify_with(|| cluster.attach());

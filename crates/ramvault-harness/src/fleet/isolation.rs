@@ -18,6 +18,7 @@ pub fn create_isolated_command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new("setpriv");
     // Nothing is left behind when the caller is killed.
     command.args(["--pdeathsig", "KILL", "unshare"]);
+    command.env("RAMVAULT_RESERVATION_DIR", "/dev/shm");
     command.args(["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]);
     command.args(["bash", "-c", INIT_SCRIPT, "init"]).arg(program).env(ISOLATION_VARIABLE, "1");
     command

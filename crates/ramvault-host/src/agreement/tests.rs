@@ -1,6 +1,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -21,6 +22,12 @@ fn create_base() -> Layout {
     layout
 }
 
+fn create_acceptor(base_generation: u64) -> Acceptor {
+    let mut acceptor = Acceptor::default();
+    acceptor.advance_generation(base_generation);
+    acceptor
+}
+
 /// Proposers that interrupt each other between any two votes, over a network that loses messages.
 struct Simulation {
     base: Layout,
@@ -33,8 +40,7 @@ struct Simulation {
 impl Simulation {
     fn new(choices: Vec<u8>) -> Self {
         let base = create_base();
-        let acceptor = Acceptor { base_generation: base.generation, ..Acceptor::default() };
-        let acceptors = RefCell::new(vec![acceptor; HOST_COUNT]);
+        let acceptors = RefCell::new(vec![create_acceptor(base.generation); HOST_COUNT]);
         Self { base, acceptors, choices: RefCell::new(choices.into_iter()), decisions: RefCell::default() }
     }
 
@@ -43,7 +49,7 @@ impl Simulation {
         self.choices.borrow_mut().next().unwrap_or(0) % limit
     }
 
-    fn run_proposer(&self, round: u64) -> BallotOutcome {
+    fn run_proposer(&self, round: u64) -> BallotOutcome<Layout> {
         let proposer_id = self.choices.borrow().len() as u64;
         let layout = Arc::new(Layout { capacity: proposer_id, ..self.base.clone() });
         let request_vote = |index: usize, phase: &Phase| {
@@ -63,7 +69,7 @@ impl Simulation {
         ballot: Ballot,
         layout: Arc<Layout>,
         request_vote: impl Fn(usize, &Phase) -> Option<(String, Vote)>,
-    ) -> BallotOutcome {
+    ) -> BallotOutcome<Layout> {
         let request_votes = |phase| (0..HOST_COUNT).filter_map(|index| request_vote(index, &phase)).collect();
         let confirm_votes = |phase: &Phase, names: &[String]| {
             let has_vote = |name: &&String| {
@@ -143,7 +149,7 @@ fn a_vote_that_a_reinstallation_erases_during_its_ballot_decides_nothing() {
 
 #[test]
 fn only_an_acceptor_without_a_later_vote_confirms_a_generation() {
-    let mut acceptor = Acceptor { base_generation: 4, ..Acceptor::default() };
+    let mut acceptor = create_acceptor(4);
     let check_generations =
         |acceptor: &Acceptor| [3, 4, 5].map(|generation| acceptor.has_accepted_nothing_after(generation));
     assert_eq!(check_generations(&acceptor), [false, true, true]);
@@ -155,7 +161,7 @@ fn only_an_acceptor_without_a_later_vote_confirms_a_generation() {
 
 /// Returns the answers of the first `host_count` hosts, which have all accepted `proposal` after `base`.
 fn create_answers(base: &Layout, proposal: &Layout, host_count: usize) -> Vec<(String, Acceptor)> {
-    let mut acceptor = Acceptor { base_generation: base.generation, ..Acceptor::default() };
+    let mut acceptor = create_acceptor(base.generation);
     let layout = Arc::new(Layout { generation: base.generation + 1, ..proposal.clone() });
     acceptor.cast_vote(Phase::Accept(Proposal { ballot: Ballot::default(), layout }));
     Vec::from_iter((0..host_count).map(|index| (index.to_string(), acceptor.clone())))
@@ -191,10 +197,8 @@ fn an_accepted_proposal_confirms_nothing_without_a_majority_of_its_own_acceptors
     assert!(is_placement_current(&base, "0", &create_answers(&base, &proposal, 4)));
 }
 
-/// Host "2" has voted on the generation after `proposal`, and then recovers from hosts that missed both
-/// (journal/bugs/open-join-lease-findings.md).
+/// Host "2" has voted on the generation after `proposal`, and then recovers from hosts that missed both.
 #[test]
-#[should_panic(expected = "a reinstalled host confirmed")]
 fn a_host_that_recovered_an_outdated_generation_confirms_no_placement() {
     let (base, mut proposal) = (create_base(), create_base());
     // In `proposal`, the hosts "2", "4" and "5" have 8 votes, and decide the next generation.
@@ -209,4 +213,42 @@ fn a_host_that_recovered_an_outdated_generation_confirms_no_placement() {
     reinstalled.recover_votes(&base, "2", &answers);
     answers.push(("2".to_owned(), reinstalled));
     assert!(!is_placement_current(&base, "0", &answers), "a reinstalled host confirmed an outdated layout");
+}
+
+#[test]
+fn a_host_that_recovered_a_proposal_recovers_again_in_the_next_generation() {
+    let base = create_base();
+    let is_recovering_after = |peers: Vec<(String, Acceptor)>| {
+        let mut reinstalled = Acceptor::new_recovering();
+        reinstalled.advance_generation(base.generation);
+        reinstalled.recover_votes(&base, "4", &peers);
+        assert!(!reinstalled.is_recovering);
+        reinstalled.advance_generation(base.generation + 1);
+        reinstalled.is_recovering
+    };
+    assert!(
+        is_recovering_after(create_answers(&base, &base, 3)),
+        "a host may vote twice on a later generation"
+    );
+    assert!(!is_recovering_after(
+        (0..3).map(|index| (index.to_string(), create_acceptor(base.generation))).collect()
+    ));
+}
+
+#[test]
+fn rebooted_hosts_recover_from_each_other_beside_one_dead_domain() {
+    let (base, mut rebooted) = (create_base(), create_acceptor(create_base().generation));
+    rebooted.begin_recovery();
+    let can_recover = |peer: &Acceptor, names: &[&str]| {
+        let mut acceptor = rebooted.clone();
+        acceptor.recover_votes(
+            &base,
+            "4",
+            &Vec::from_iter(names.iter().map(|name| (name.to_string(), peer.clone()))),
+        );
+        !acceptor.is_recovering
+    };
+    assert!(can_recover(&rebooted, &["1", "2", "3"]));
+    assert!(!can_recover(&rebooted, &["2", "3"]), "6 of 13 votes are silent");
+    assert!(!can_recover(&Acceptor::new_recovering(), &["1", "2", "3"]), "the peers have no saved votes");
 }

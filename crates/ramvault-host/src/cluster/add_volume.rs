@@ -23,7 +23,7 @@ use crate::files::remove_path;
 use crate::placement::{AddedArrays, ArrayShape, HostedGroup, PlacementError, plan_added_volume};
 use crate::{
     ArrayLayout, ArrayRole, Build, ClusterDirectory, ClusterStatus, HostConfig, Layout, MemberState, SlotId,
-    StandbyOptions,
+    StandbyOptions, StandbyPolicy,
 };
 
 /// A vote carries two layouts, each with its signed copy, in a request of at most 64 MiB.
@@ -65,8 +65,7 @@ impl Cluster {
         let layout = source.get_layout();
         let cluster = Self::new(HostSet::load(directory, Some(layout.volume_id))?, layout);
         let status = cluster.settle_layout()?;
-        let standby_policy = standby_options.apply_to(cluster.get_layout().standby_policy);
-        standby_policy.validate()?;
+        check_standby_options(standby_options, cluster.get_layout().standby_policy)?;
         let certificate = check_deployment(&cluster.get_layout(), &status, options, build)?;
         let generation = cluster.get_layout().generation;
         let result = cluster.found_added_volume(options, &certificate, &status, progress);
@@ -77,7 +76,7 @@ impl Cluster {
         result?;
         let arrays = cluster.get_volume()?.arrays;
         cluster.wait_for_new_arrays(arrays, progress)?;
-        cluster.retry_on_conflict(|| cluster.refresh_standbys(Some(standby_policy), None))?;
+        cluster.retry_on_conflict(|| cluster.refresh_standbys(None, None))?;
         Ok(cluster)
     }
 
@@ -254,6 +253,18 @@ impl Cluster {
         };
         enclaves.map(describe_enclave).collect()
     }
+}
+
+/// The deployment has one policy, so a new volume's options would change the healing of all the others.
+fn check_standby_options(options: StandbyOptions, policy: StandbyPolicy) -> Result<()> {
+    ensure!(
+        options.apply_to(policy) == policy,
+        "all volumes of a deployment share --standbys {} and --grace-seconds {}; omit these options, or change them \
+         for all with `ramvault assign-standbys`",
+        policy.count,
+        policy.grace_seconds
+    );
+    Ok(())
 }
 
 fn has_generation(status: &ClusterStatus, host_name: &str, generation: u64) -> bool {

@@ -158,7 +158,7 @@ impl Cluster {
             let request_votes = |phase| self.request_votes(base, phase, status, &mut errors);
             let confirm_votes =
                 |phase: &Phase, names: &[String]| self.confirm_votes(base, phase, status, names);
-            match run_ballot(base, ballot, layout.clone(), request_votes, confirm_votes) {
+            match run_ballot(&**base, ballot, layout.clone(), request_votes, confirm_votes) {
                 BallotOutcome::Undecided => return Ok(None),
                 BallotOutcome::Decided(decided) => {
                     // Saved last, so that the directory never has a generation that no host knows.

@@ -1,5 +1,6 @@
 //! Erases a volume. With the last one, every enclave of its cluster stops.
 
+mod cache_wipe;
 mod migration_record;
 mod one_volume;
 mod usage;
@@ -159,6 +160,7 @@ fn erase_on_hosts(
         "another volume was added meanwhile; nothing was erased. Run `down` again"
     );
     let unlisted_hosts = check_unlisted_hosts(&cluster, is_forced)?;
+    max_epoch.map_or(Ok(()), |epoch| cluster.wipe_unused_cache(&entry, epoch))?;
     cluster.hosts.erase_hosts(volume.list_array_ids(), max_epoch)?;
     ensure!(
         is_lost || unlisted_hosts.is_empty(),

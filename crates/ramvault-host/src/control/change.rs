@@ -59,7 +59,7 @@ pub(crate) enum ChangeRequest {
         #[serde(default)]
         max_epoch: Option<Epoch>,
     },
-    /// `()`: wipes the members of one of several volumes. `max_epoch` is that of `EraseArrays`.
+    /// `()`: wipes the members of these arrays, and keeps the layout. `max_epoch` is that of `EraseArrays`.
     WipeArrays { array_ids: Vec<ArrayId>, max_epoch: Option<Epoch> },
     /// `()`, once no member of these arrays runs.
     ConfirmErasure { array_ids: Vec<ArrayId> },

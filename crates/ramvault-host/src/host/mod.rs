@@ -108,6 +108,8 @@ impl Host {
                 },
             );
         })?;
+        // After the listener, because hosts that start together ask each other.
+        host.spawn_task("votes", |service, _| service.recover_votes())?;
         host.spawn_periodic_task("health", LOSS_CHECK_INTERVAL, Service::check_for_lost_arrays)?;
         host.spawn_periodic_task("synchronization", SYNCHRONIZATION_INTERVAL, Service::synchronize_layout)?;
         host.spawn_periodic_task("local-state", SYNCHRONIZATION_INTERVAL, Service::refresh_local_state)?;

@@ -15,6 +15,7 @@ mod sessions;
 mod synchronization;
 #[cfg(test)]
 mod tests;
+mod vote_file;
 mod voting;
 
 use std::fs::File;
@@ -367,9 +368,11 @@ impl Service {
                 max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(&array_ids, epoch))?;
                 self.erase_volume(volume_id, &array_ids)?;
             }
-            ChangeRequest::WipeArrays { array_ids, max_epoch } => {
-                max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(&array_ids, epoch))?;
-                self.supervisor.wipe_arrays(&array_ids);
+            ChangeRequest::WipeArrays { array_ids, max_epoch: None } => {
+                self.supervisor.wipe_arrays(&array_ids)
+            }
+            ChangeRequest::WipeArrays { array_ids, max_epoch: Some(epoch) } => {
+                self.supervisor.wipe_unused_arrays(&array_ids, epoch)?
             }
             ChangeRequest::ConfirmErasure { array_ids } => {
                 self.supervisor.wait_for_wiped_arrays(&array_ids)?

@@ -87,12 +87,28 @@ impl Supervisor {
     /// Wipes the members of `array_ids`, and returns at once. Their slots stay empty for `LEASE_DURATION`, or the first
     /// hosts could refill from the last.
     pub(crate) fn wipe_arrays(&self, array_ids: &[ArrayId]) {
+        self.suspend_arrays(array_ids);
+        self.list_array_members(array_ids).iter().for_each(HostedMember::wipe);
+    }
+
+    /// Like [`Self::wipe_arrays`], but it fails if a member has a new signer, and spares each such member.
+    pub(crate) fn wipe_unused_arrays(&self, array_ids: &[ArrayId], max_epoch: Epoch) -> Result<()> {
+        self.check_no_signer(array_ids, max_epoch)?;
+        self.suspend_arrays(array_ids);
+        self.list_array_members(array_ids).iter().for_each(|member| member.wipe_if_unused(max_epoch));
+        // The first check may get the answer to a `GetStatus` that preceded those requests.
+        (0..2).try_for_each(|_| self.check_no_signer(array_ids, max_epoch))?;
+        // The remaining members are silent, or of an earlier release.
+        self.wipe_arrays(array_ids);
+        Ok(())
+    }
+
+    fn suspend_arrays(&self, array_ids: &[ArrayId]) {
         let now = Instant::now();
         self.change_table(|table| {
             table.suspended_arrays.retain(|_, lease| lease.is_valid(now));
             table.suspended_arrays.extend(array_ids.iter().map(|&id| (id, Lease::new(now, LEASE_DURATION))));
         });
-        self.list_array_members(array_ids).iter().for_each(HostedMember::wipe);
     }
 
     /// Fails unless every enclave answers, and no member of `array_ids` remains within `EXIT_TIMEOUT`.
@@ -117,19 +133,15 @@ impl Supervisor {
             members.iter().for_each(HostedMember::request_status);
             members.retain(|member| {
                 let status = member.wait_for_status(start, start + STATUS_TIMEOUT);
-                has_signer |= status.as_ref().is_some_and(|status| has_new_signer(status, max_epoch));
+                has_signer |= status.as_ref().is_some_and(|status| status.has_new_signer(max_epoch));
                 status.is_some()
             });
-            ensure!(!has_signer, "a signer has attached since the check, so this host erased nothing");
+            ensure!(!has_signer, "a signer has attached since the check, so this host keeps its members");
             if members.len() == asked_count {
                 return Ok(());
             }
         }
     }
-}
-
-fn has_new_signer(status: &EnclaveStatus, max_epoch: Epoch) -> bool {
-    status.is_owner_connected || status.member.record.get_epoch() > max_epoch
 }
 
 /// An enclave on this machine whose host is not running.

@@ -112,6 +112,7 @@ impl Simulation {
                 let files = &mut self.machines[index].files;
                 files.push(files[self.random.draw_index(files.len())].clone());
                 self.coverage.add("restored_files", 1);
+                self.agreement.roll_back_host(index);
             }
             (Fault::Drain, _) if !self.machines[index].is_off && self.can_lose(&machine_nodes) => {
                 self.machines[index].is_drained = true;
@@ -178,6 +179,7 @@ impl Simulation {
         (machine.is_off, machine.is_drained, machine.daemon) = (true, false, None);
         machine.members.clear();
         machine.paused_ports.clear();
+        self.agreement.reboot_host(index);
         self.schedule_repair(Repair::PowerOn(index));
     }
 

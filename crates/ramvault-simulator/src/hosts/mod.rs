@@ -1,7 +1,8 @@
-//! Runs the production `Controller` and `HostAgent` with real members, on simulated machines. See `docs/testing.md`.
+//! Runs the production `Controller`, `HostAgent` and agreement with real members, on simulated machines. See `docs/testing.md`.
 //!
 //! The supervisor and the operator's commands are models here, because theirs is code with I/O.
 
+mod agreement;
 mod daemon;
 mod faults;
 mod machine;
@@ -21,6 +22,7 @@ use ramvault_control::{Plan, SlotId};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{Message, Record, Role, Timestamp};
 
+use self::agreement::Agreement;
 use self::daemon::ControlMessage;
 use self::faults::Repair;
 use self::machine::Machine;
@@ -33,7 +35,7 @@ const MAX_ENCLAVE_COUNT: usize = 4;
 const SECTOR_COUNT: u32 = 4;
 /// Data and parity counts. The last two are those of four and three zones.
 const GEOMETRIES: [(usize, usize); 6] = [(4, 1), (4, 2), (6, 2), (10, 3), (10, 4), (10, 5)];
-const PATHS: [&str; 15] = [
+const PATHS: [&str; 18] = [
     "domain_local_standbys",
     "domain_outages",
     "standby_swaps",
@@ -49,12 +51,16 @@ const PATHS: [&str; 15] = [
     "added_groups",
     "erased_volumes",
     "revived_members",
+    "decided_layouts",
+    "lost_votes",
+    "recovered_votes",
 ];
 
 struct Simulation {
     cluster: Cluster,
     random: Random,
     machines: Vec<Machine>,
+    agreement: Agreement,
     /// Every generation that the operator has signed, oldest first.
     plans: Vec<Arc<Plan>>,
     /// The machine of each member and candidate that has ever run.
@@ -96,7 +102,9 @@ pub fn run_host_seed(seed: u64, options: RunOptions) -> Coverage {
             simulation.begin_writes();
         }
         simulation.run_round();
+        simulation.run_agreement_round();
     }
+    simulation.agreement.check_progress();
     simulation.check_progress();
     simulation.coverage.add("steps", simulation.cluster.get_step_count());
     simulation.coverage
@@ -126,6 +134,7 @@ impl Simulation {
             owners,
             cluster,
             random,
+            agreement: Agreement::new(seed, machines.len()),
             machines,
             plans: vec![Arc::new(plan)],
             node_machines: BTreeMap::new(),

@@ -163,3 +163,21 @@ fn a_second_volume_leaves_a_drained_host_the_ports_of_its_members() {
     assert_success(first.run(&["restart-host", "h0", "--undrain"]));
     first.wait_for_status(|status| status.is_healthy());
 }
+
+/// Creates the first volume at an address that is not loopback, and then ends all its processes, as a reboot does.
+const CREATE_FIRST_AND_REBOOT: &str = r#"ip address add 10.9.0.1/32 dev lo && "$1" keygen --dir /run/first >/dev/null &&
+    printf 'format_version=1\nlocal=true\n[[host]]\nname="a"\ndomain="a"\naddress="10.9.0.1:7400"' >/run/first/hosts.toml &&
+    unshare --pid --fork --mount-proc sh -c '
+        mount --bind /run/meminfo /proc/meminfo; program=$1; shift 2; "$program" host --dir /run/first --name a >/dev/null &
+        until grep -q ":1CE8 .* 0A " /proc/net/tcp; do kill -0 $! || exit; sleep 0.1; done; "$program" create --dir /run/first "$@"' sh "$@""#;
+
+#[test]
+fn a_second_volume_leaves_room_for_one_that_has_no_process_after_a_reboot() {
+    assert_second_volume_refused(&[LIMIT_MACHINE, CREATE_FIRST_AND_REBOOT, CREATE_SECOND], &SPARE_VOLUME);
+}
+
+#[test]
+fn a_volume_whose_directory_is_deleted_reserves_nothing() {
+    let steps = [LIMIT_MACHINE, CREATE_FIRST_AND_REBOOT, "rm -r /run/first", CREATE_SECOND];
+    run_steps(&steps, &SPARE_VOLUME).map(assert_success);
+}

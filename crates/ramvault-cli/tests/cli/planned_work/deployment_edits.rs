@@ -89,7 +89,7 @@ fn a_renamed_host_is_neither_drained_nor_empty() {
 fn a_moved_voter_on_a_listed_host_prevents_no_check() {
     let (cluster, _hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g"], SLOW_REFILL_RATE);
     begin_move(&cluster, "h6");
-    wait_until("h2 may restart", || cluster.run(&["check-restart", "h2"]).status.success());
+    wait_until("h2 may restart", || cluster.run(&["check-restart", "h2", "--margin=1"]).status.success());
 }
 
 #[test]

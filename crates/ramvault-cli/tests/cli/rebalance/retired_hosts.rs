@@ -2,8 +2,8 @@
 
 use super::{run_for_text, start_with_two_empty_hosts};
 use crate::support::deployment::TestDeployment;
-use crate::support::{TestCluster, assert_refusal, assert_success};
-use crate::volumes::{SIZE, add_volume};
+use crate::support::{LITERAL, TestCluster, assert_refusal, assert_success};
+use crate::volumes::{SIZE, add_volume, run_addition};
 
 /// Counts the host's members and standbys, in all volumes.
 fn count_placements(cluster: &TestCluster, host_name: &str) -> usize {
@@ -23,7 +23,11 @@ fn no_command_refills_a_retired_host_until_it_is_readmitted() {
         assert_success(cluster.run(command));
         assert_eq!(count_placements(&cluster, "h0"), 0, "{command:?} refilled a retired host");
     }
-    let _second = add_volume(&cluster, &[&SIZE[..], &["--members-per-enclave=1"]].concat());
+    // Only the retired hosts have room for further enclaves.
+    let output =
+        run_addition(&cluster, tempfile::tempdir().unwrap().path(), &[&SIZE[..], &[LITERAL]].concat());
+    assert_refusal(output, r#"the retired hosts ["h0", "h1"]"#);
+    let _second = add_volume(&cluster, &SIZE);
     hosts[2].kill();
     assert_success(cluster.run(&["move", "--from=h2", "--dead"]));
     assert_eq!(["h0", "h1"].map(|name| count_placements(&cluster, name)), [0, 0]);
@@ -47,11 +51,8 @@ fn a_move_uses_a_retired_host_only_if_it_names_that_target() {
 
 #[test]
 fn a_drain_in_three_zones_moves_no_slot_to_a_retired_host() {
-    let (cluster, _hosts) = TestDeployment::start(&["a", "a", "a", "b", "b", "c", "c"], "").create_volume(&[
-        "--arrays=1",
-        "--sectors=64",
-        "--members-per-enclave=8",
-    ]);
+    let (cluster, _hosts) = TestDeployment::start(&["a", "a", "a", "a", "b", "b", "c", "c"], "")
+        .create_volume(&["--arrays=1", "--sectors=64", "--members-per-enclave=8"]);
     assert_success(cluster.run(&["move", "--from=h0"]));
     assert_success(cluster.run(&["restart-host", "h1", "--drain"]));
     assert_eq!(count_placements(&cluster, "h0"), 0);

@@ -177,6 +177,7 @@ fn a_power_loss_after_a_move_of_every_slot_can_be_declared() {
     let (cluster, mut hosts) = start_deployment(6, &["--standbys=0"]);
     for name in ["h0", "h1", "h2", "h3", "h4", "h5"] {
         assert_success(cluster.run(&["move", "--from", name, "--margin=2"]));
+        assert_success(cluster.run(&["readmit-host", name]));
     }
     hosts.iter_mut().for_each(TestHost::kill);
     hosts.iter_mut().for_each(TestHost::start);

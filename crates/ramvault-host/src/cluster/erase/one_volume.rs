@@ -100,9 +100,10 @@ impl Cluster {
         if let Some(volume) = self.get_layout().find_volume(id).filter(|volume| !volume.is_erased) {
             max_epoch = (!is_forced).then(|| check_volume_is_unused(self, &volume)).transpose()?;
             check_unlisted_hosts(self, is_forced)?;
-            if has_other_volume() {
-                // No member is wiped unless the layout can change.
-                let status = self.settle_layout()?;
+            // No member is wiped unless the layout can change.
+            let status = has_other_volume().then(|| self.settle_layout()).transpose()?;
+            max_epoch.map_or(Ok(()), |epoch| self.wipe_unused_cache(&volume, epoch))?;
+            if let Some(status) = status {
                 self.wipe_volume(id, max_epoch.take(), &status)?;
             }
         }

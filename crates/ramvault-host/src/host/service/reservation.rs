@@ -14,7 +14,7 @@ use ramvault_protocol::{ArrayId, Lease, VolumeId};
 
 use super::Service;
 use crate::Layout;
-use crate::reservations::{LockedAmounts, Occupant, create_reservation_name};
+use crate::reservations::{LockedAmounts, Occupant, SavedReservation, create_reservation_name};
 use crate::supervisor::SocketNames;
 use crate::system::subtract_host_reserve;
 
@@ -27,9 +27,13 @@ const SURVEY_INTERVALS: (Duration, Duration) = (Duration::from_secs(30), Duratio
 const SURVEY_INTERVAL_PER_HOST: Duration = Duration::from_secs(1);
 /// The steps of an upgrade share a survey for this long.
 const SURVEY_REUSE_TIME: Duration = Duration::from_secs(5);
+/// Systems delete the files of `/var/tmp` that are some weeks old.
+const SAVE_INTERVAL: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(super) struct MemoryReservation {
+    /// The last attempt to save it.
+    saved: Mutex<Option<(Instant, SavedReservation)>>,
     state: Mutex<State>,
     /// Keeps another command's older amounts from replacing a claim's survey before its check.
     check_lock: Mutex<()>,
@@ -93,10 +97,37 @@ impl Service {
             self.set_volume(state, VolumeId(layout.volume_id).to_string());
             state.planned_bytes = layout.compute_host_bytes(&self.config.name);
         });
+        self.save_reservation();
+    }
+
+    /// Keeps other volumes from taking this host's memory between a reboot and the start of its daemon.
+    fn save_reservation(&self) {
+        // All hosts of a volume on loopback share this machine, so the volume outlasts no reboot.
+        if self.ip.is_loopback() && self.config.advertised_address.is_none() {
+            return;
+        }
+        let mut saved = self.reservation.saved.lock();
+        let state_path = self.directory.get_host_state_path(&self.config.name);
+        let state_path = std::path::absolute(&state_path).unwrap_or(state_path);
+        let state = self.reservation.state.lock();
+        let reservation = SavedReservation {
+            volume: state.volume.clone(),
+            bytes: state.planned_bytes,
+            state_path,
+            ip: self.ip,
+        };
+        drop(state);
+        if saved.as_ref().is_none_or(|(time, last)| *last != reservation || time.elapsed() >= SAVE_INTERVAL) {
+            if let Err(error) = reservation.save() {
+                tracing::warn!(error = format!("{error:#}"), "the reserved memory will not outlast a reboot");
+            }
+            *saved = Some((Instant::now(), reservation));
+        }
     }
 
     pub(super) fn refresh_reservations(&self) {
         self.change_reservation(|_| ());
+        self.save_reservation();
         let interval =
             SURVEY_INTERVAL_PER_HOST.saturating_mul(self.supervisor.get_locked_amounts().host_count);
         // A command makes all hosts survey at once. Each daemon has its own factor, from 0.5 to 1.
@@ -121,6 +152,7 @@ impl Service {
 
     pub(super) fn release_memory(&self) {
         self.change_reservation(|state| *state = State::default());
+        self.save_reservation();
     }
 
     pub(super) fn release_memory_claim(&self, claim_id: u64) {

@@ -45,19 +45,17 @@ impl Service {
     pub fn resume_slots(&self) -> Result<()> {
         let saved = self.load_saved_layout(&self.directory.get_host_state_path(&self.config.name));
         if saved.is_some() {
-            *self.acceptor.lock() = self.load_acceptor();
+            *self.acceptor.lock() = self.get_vote_file().load_acceptor();
         }
         let saved = saved.or_else(|| {
             self.deployment.local.then(|| self.load_saved_layout(&self.directory.get_layout_path()))?
         });
         let newest = self.fetch_newer_layout(saved.as_deref(), MAX_SAMPLE_SIZE, PEER_TIMEOUT).or(saved);
-        let guard = self.change_lock.lock();
+        let _guard = self.change_lock.lock();
         self.is_layout_unconfirmed.store(newest.is_some(), Relaxed);
         self.resume_drain()?;
         self.load_drained_peers();
         newest.into_iter().for_each(|layout| self.apply_layout(layout));
-        drop(guard);
-        self.recover_votes();
         Ok(())
     }
 
@@ -201,8 +199,8 @@ impl Service {
     fn save_layout(&self) {
         let Some(layout) = self.get_layout() else { return };
         let acceptor = self.acceptor.lock().clone();
-        // The votes go first, because a state file without them means that the host has never voted.
-        let result = save_json_with_checksum(&self.get_acceptor_path(), &acceptor, 0o600).and_then(|()| {
+        // The votes go first, so that the state file never stands beside those of an erased volume.
+        let result = self.get_vote_file().save_acceptor(&acceptor).and_then(|()| {
             save_json_with_checksum(&self.directory.get_host_state_path(&self.config.name), &layout, 0o600)
         });
         self.is_layout_unsaved.store(result.is_err(), Relaxed);

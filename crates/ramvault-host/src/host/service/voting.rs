@@ -1,28 +1,18 @@
 //! The host's part in the agreement on the layout.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 
 use super::Service;
+use super::vote_file::VoteFile;
 use crate::Layout;
 use crate::agreement::{Acceptor, Phase, Vote, is_acceptor};
 use crate::control::{REQUEST_TIMEOUT, Request, query_hosts};
-use crate::files::{load_json, save_json_with_checksum};
 
 impl Service {
-    pub(super) fn get_acceptor_path(&self) -> PathBuf {
-        self.directory.get_host_path(&self.config.name).join("votes.json")
-    }
-
-    /// For a host that has its state file. Without the file of its votes, it has never voted.
-    pub(super) fn load_acceptor(&self) -> Acceptor {
-        let path = self.get_acceptor_path();
-        match path.exists() {
-            true => load_json(&path).unwrap_or_else(|_| Acceptor::new_recovering()),
-            false => Acceptor::default(),
-        }
+    pub(super) fn get_vote_file(&self) -> VoteFile<'_> {
+        VoteFile::new(&self.directory.get_host_path(&self.config.name), &self.boot_id)
     }
 
     /// The caller holds `change_lock`.
@@ -35,7 +25,8 @@ impl Service {
         let mut acceptor = self.acceptor.lock().clone();
         ensure!(
             !acceptor.is_recovering && acceptor.base_generation == generation,
-            "the host has lost its state, and has not recovered its votes from the other hosts yet"
+            "the host has rebooted, or its files were lost or restored, and it has not recovered its votes from the \
+             other hosts yet"
         );
         let proposed_layout =
             if let Phase::Accept(proposal) = &phase { Some(proposal.layout.clone()) } else { None };
@@ -47,7 +38,7 @@ impl Service {
     }
 
     /// Lets a host that may have lost its votes take part again.
-    pub(super) fn recover_votes(&self) {
+    pub fn recover_votes(&self) {
         let Some(base) = self.get_layout().filter(|_| self.acceptor.lock().is_recovering) else { return };
         let clients = self.create_peer_clients(|name| is_acceptor(&base, name));
         // A vote may contain a layout.
@@ -58,14 +49,16 @@ impl Service {
         let _guard = self.change_lock.lock();
         let mut acceptor = self.acceptor.lock().clone();
         acceptor.recover_votes(&base, &self.config.name, &peers);
-        if let Err(error) = self.store_acceptor(acceptor) {
+        if !acceptor.is_recovering
+            && let Err(error) = self.store_acceptor(acceptor)
+        {
             tracing::warn!(error = format!("{error:#}"), "cannot save the recovered votes");
         }
     }
 
     /// The votes take effect only once they are on disk, so a host with a full disk abstains.
     fn store_acceptor(&self, acceptor: Acceptor) -> Result<()> {
-        save_json_with_checksum(&self.get_acceptor_path(), &acceptor, 0o600)?;
+        self.get_vote_file().save_acceptor(&acceptor)?;
         *self.acceptor.lock() = acceptor;
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use ramvault_enclave::control::{MAX_BATCH_REQUESTS, Request};
+use ramvault_protocol::Epoch;
 use rustix::io::ioctl_fionread;
 
 use super::connection::RequestKind;
@@ -141,6 +142,19 @@ impl HostedMember {
         match self.enclave.is_shared() {
             true => self.enclave.send_end_request(&mut state, self.index),
             false => self.enclave.send_kill_signal(&mut state),
+        }
+    }
+
+    /// See [`Request::EndUnusedMember`]. An enclave of release 0.4.0 or earlier refuses it.
+    pub(in crate::supervisor) fn wipe_if_unused(&self, max_epoch: Epoch) {
+        let mut state = self.enclave.state.lock();
+        let member = state.members.get(&self.index).filter(|member| !member.is_ending && !member.has_ended);
+        if let Some(key) = member.and_then(|member| member.key) {
+            self.enclave.send_request(
+                &mut state,
+                RequestKind::Other,
+                &Request::EndUnusedMember { key, max_epoch },
+            );
         }
     }
 

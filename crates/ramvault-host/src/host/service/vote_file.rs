@@ -1,0 +1,108 @@
+//! The file of a host's votes. A copy from a backup lacks the later ones, so a daemon trusts only the file that its
+//! predecessor has written since the machine's boot (`journal/bugs/restored-votes-decided-two-layouts.md`).
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::agreement::Acceptor;
+use crate::files::{find_json, load_json, save_json, save_json_with_checksum};
+
+/// The longest time from a file's last write to its rename, after which a daemon's write fails.
+const MAX_RENAME_DELAY_SECONDS: i64 = 10;
+
+/// Identifies one write of the file. No copy or restore can set `change_time`.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Stamp {
+    /// A snapshot of the whole disk keeps the other fields.
+    boot_id: String,
+    device: u64,
+    inode: u64,
+    change_time: (i64, i64),
+}
+
+pub(super) struct VoteFile<'a> {
+    path: PathBuf,
+    stamp_path: PathBuf,
+    boot_id: &'a str,
+}
+
+impl<'a> VoteFile<'a> {
+    pub fn new(host_path: &Path, boot_id: &'a str) -> Self {
+        Self { path: host_path.join("votes.json"), stamp_path: host_path.join("votes-stamp.json"), boot_id }
+    }
+
+    pub fn save_acceptor(&self, acceptor: &Acceptor) -> Result<()> {
+        save_json_with_checksum(&self.path, acceptor, 0o600)?;
+        // An outdated stamp only makes the next daemon recover.
+        if let Err(error) = self.read_stamp().and_then(|stamp| save_json(&self.stamp_path, &stamp, 0o600)) {
+            tracing::warn!(error = format!("{error:#}"), "cannot save the stamp of the votes");
+        }
+        Ok(())
+    }
+
+    /// The result is recovering unless it has every vote that the host has cast.
+    pub fn load_acceptor(&self) -> Acceptor {
+        let Ok(mut acceptor) = load_json::<Acceptor>(&self.path) else { return Acceptor::new_recovering() };
+        if !self.is_last_write().unwrap_or(false) {
+            acceptor.begin_recovery();
+        }
+        acceptor
+    }
+
+    fn is_last_write(&self) -> Result<bool> {
+        Ok(match find_json::<Stamp>(&self.stamp_path)? {
+            Some(stamp) => stamp == self.read_stamp()?,
+            // Release 0.4.0 writes none. A restore keeps the time of the last write, but not that of the last change.
+            None => {
+                let metadata = self.path.metadata()?;
+                metadata.ctime() - metadata.mtime() <= MAX_RENAME_DELAY_SECONDS
+            }
+        })
+    }
+
+    fn read_stamp(&self) -> Result<Stamp> {
+        let metadata = self.path.metadata()?;
+        Ok(Stamp {
+            boot_id: self.boot_id.to_owned(),
+            device: metadata.dev(),
+            inode: metadata.ino(),
+            change_time: (metadata.ctime(), metadata.ctime_nsec()),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+    use std::time::UNIX_EPOCH;
+
+    use super::*;
+
+    #[test]
+    fn only_the_last_file_of_this_boot_needs_no_recovery() {
+        let root = tempfile::tempdir().unwrap();
+        let file = VoteFile::new(root.path(), "boot");
+        assert!(file.load_acceptor().is_recovering, "a missing file passed as no vote");
+        file.save_acceptor(&Acceptor::default()).unwrap();
+        assert!(!file.load_acceptor().is_recovering);
+        assert!(VoteFile::new(root.path(), "later boot").load_acceptor().is_recovering);
+
+        let backup = [&file.path, &file.stamp_path].map(|path| (path, fs::read(path).unwrap()));
+        file.save_acceptor(&Acceptor::default()).unwrap();
+        backup.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
+        assert!(file.load_acceptor().is_recovering, "a restored file passed as the last one");
+    }
+
+    #[test]
+    fn a_file_of_an_earlier_release_needs_a_recovery_only_if_it_was_restored() {
+        let root = tempfile::tempdir().unwrap();
+        let file = VoteFile::new(root.path(), "boot");
+        save_json(&file.path, &Acceptor::default(), 0o600).unwrap();
+        assert!(!file.load_acceptor().is_recovering);
+        File::open(&file.path).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        assert!(file.load_acceptor().is_recovering);
+    }
+}
