@@ -3,11 +3,12 @@
 mod new_volume;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 use ramvault::{Release, Volume, block_on};
-use ramvault_backup::{BackupError, BackupReader, Identities};
+use ramvault_backup::{BackupError, BackupReader, Chain, Identities};
 use serde_json::{Value, json};
 
 use super::export::{create_bulk_options, format_sector_counts};
@@ -48,6 +49,11 @@ pub struct Arguments {
     #[arg(long = "until", value_name = "N")]
     last_sequence: Option<u64>,
 
+    /// If a lost or missing sector needs an earlier backup that is damaged or gone, search the ones before that. This can
+    /// bring back an older value or a deleted key
+    #[arg(long)]
+    allow_older_copies: bool,
+
     /// Fail if the newest backup is older, by the signer's clock
     #[arg(long, value_name = "N")]
     max_age_seconds: Option<u64>,
@@ -85,28 +91,31 @@ pub fn run(arguments: Arguments) -> Result<()> {
     ramvault::require_memory_protection(addresses.as_ref().filter(|addresses| !addresses.cache.is_empty()))?;
     let identities = Identities::load(&arguments.identity_paths)?;
     let reader = BackupReader::open(&arguments.backup_directory, key, identities, arguments.last_sequence);
-    let reader = reader.map_err(explain_refusal)?;
+    let mut reader = reader.map_err(explain_refusal)?;
+    if arguments.allow_older_copies {
+        reader.allow_older_copies();
+    }
     let (chain, newest) = (reader.get_chain(), &reader.get_chain().get_newest().manifest);
     let (age, bytes) =
         (newest.get_age(), chain.list_backups().iter().map(|backup| backup.manifest.get_bytes()).sum());
     eprintln!(
-        "backup {} of volume {} has version {}, and is {} old; its chain has {} and {} increments, {}",
+        "backup {} of volume {} has version {}, and {}; its chain has {} and {} increments, {}",
         newest.sequence,
         key.volume_id,
         newest.version,
-        HumanDuration(age),
+        describe_age(age),
         chain.get_full().manifest.get_name(),
         chain.list_increments().len(),
         HumanBytes(bytes)
     );
     reader.list_older_refusals().iter().for_each(|error| eprintln!("warning: before that chain, {error}"));
-    if let Some(limit) = arguments.max_age_seconds {
-        ensure!(
-            age.as_secs() <= limit,
-            "the newest backup is {} s old, expected at most {limit}",
-            age.as_secs()
+    if let count @ 1.. = newest.counts.missing_count {
+        eprintln!(
+            "warning: a home did not answer that backup, so {} sectors have an earlier state",
+            HumanCount(count)
         );
     }
+    arguments.max_age_seconds.map_or(Ok(()), |limit| check_age(chain, limit))?;
 
     let Outcome { mode, text, mut fields } = match &arguments.target_directory {
         _ if arguments.dry_run => test_backup(&reader)?,
@@ -121,13 +130,48 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "unix_time_ms": newest.unix_time_ms,
         "age_s": age.as_secs_f64(),
         "increment_count": chain.list_increments().len(),
+        "missing_count": newest.counts.missing_count,
         "bytes": bytes,
     });
     write_output(format!("{}\n", if arguments.json { fields.to_string() } else { text }).as_bytes()).map(drop)
 }
 
+fn describe_age(age: Duration) -> String {
+    match age {
+        Duration::MAX => "has a time in the future, so its age is unknown".into(),
+        _ => format!("is {} old", HumanDuration(age)),
+    }
+}
+
+/// A missing sector is as old as the last backup that has read it.
+fn check_age(chain: &Chain, limit_seconds: u64) -> Result<()> {
+    let mut manifests = chain.list_backups().iter().map(|backup| &backup.manifest);
+    let complete = manifests.rfind(|manifest| manifest.counts.missing_count == 0);
+    let age =
+        complete.context("every backup of the chain has missing sectors, whose age is unknown")?.get_age();
+    let subject = match chain.get_newest().manifest.counts.missing_count {
+        0 => "the newest backup",
+        _ => "the newest backup without missing sectors",
+    };
+    ensure!(
+        age != Duration::MAX,
+        "{subject} {}. Check this machine's clock and the signer's",
+        describe_age(age)
+    );
+    ensure!(
+        age.as_secs() <= limit_seconds,
+        "{subject} is {} s old, expected at most {limit_seconds}",
+        age.as_secs()
+    );
+    Ok(())
+}
+
 fn explain_refusal(error: BackupError) -> anyhow::Error {
     match &error {
+        BackupError::BrokenFallback { .. } => anyhow!(
+            "{error}\nFetch an intact copy, or pass its identity too. --allow-older-copies skips it, which can bring \
+             back an older value or a deleted key"
+        ),
         &BackupError::Refused { ref path, sequence: Some(sequence @ 2..), .. } => {
             let is_full = path.ancestors().take(2).any(|path| path.to_string_lossy().ends_with("-full"));
             let advice =

@@ -9,7 +9,7 @@ use anyhow::Context;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use ramvault::{Addresses, Credential, Options, Volume};
-use ramvault_backup::{BackupArguments, BackupLoop, BackupOptions};
+use ramvault_backup::{BackupLoop, SignerBackupArguments, SignerSetup};
 use ramvault_host::{Cluster, MetricsServer};
 use tokio::net::UnixListener;
 use tokio::runtime::{Builder, Runtime};
@@ -55,12 +55,13 @@ pub struct Arguments {
     metrics_address: Option<String>,
 
     #[command(flatten)]
-    backup: BackupArguments,
+    backup: SignerBackupArguments,
 }
 
 struct VolumeFiles {
     cluster: Option<Cluster>,
     credential: Credential,
+    credential_path: PathBuf,
     addresses: Addresses,
 }
 
@@ -77,7 +78,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     ramvault_host::initialize_logging(None)?;
     // Whatever else can fail precedes the attach, so that it fences nobody.
     let files = load_volume_files(&arguments)?;
-    let backup_options = arguments.backup.load_options()?;
+    let backup_setup =
+        arguments.backup.prepare_signer((&files.credential, &files.credential_path), arguments.standby)?;
     let signer = SharedSigner::default();
     if let Some(address) = &arguments.metrics_address {
         start_metrics_server(address, Arc::clone(&signer))?;
@@ -88,7 +90,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let workers = (0..worker_count).map(create_worker).collect::<Result<Vec<_>, _>>()?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let close_runtime = Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(serve_volume(&arguments, &files, backup_options, &signer, &workers));
+    let result = runtime.block_on(serve_volume(&arguments, &files, backup_setup, &signer, &workers));
     // No write may start after the last backup.
     drop((runtime, workers));
     let parts = signer.lock().as_mut().map(|signer| (signer.volume.clone(), signer.backups.take()));
@@ -107,11 +109,17 @@ fn load_volume_files(arguments: &Arguments) -> anyhow::Result<VolumeFiles> {
     let (Some(credential_path), Some(addresses_path)) = (&arguments.credential, &arguments.addresses) else {
         let cluster = arguments.attach.cluster.open()?;
         let (credential, addresses) = (cluster.load_credential()?, cluster.get_addresses());
-        return Ok(VolumeFiles { cluster: Some(cluster), credential, addresses });
+        let credential_path = cluster.directory().get_credential_path();
+        return Ok(VolumeFiles { cluster: Some(cluster), credential, credential_path, addresses });
     };
     let addresses = load_addresses(addresses_path)
         .with_context(|| format!("cannot load {}", addresses_path.display()))?;
-    Ok(VolumeFiles { cluster: None, credential: Credential::load(credential_path)?, addresses })
+    Ok(VolumeFiles {
+        cluster: None,
+        credential: Credential::load(credential_path)?,
+        credential_path: credential_path.clone(),
+        addresses,
+    })
 }
 
 fn load_addresses(path: &Path) -> anyhow::Result<Addresses> {
@@ -130,7 +138,7 @@ fn start_metrics_server(address: &str, signer: SharedSigner) -> anyhow::Result<(
 }
 
 async fn attach_volume(arguments: &Arguments, files: &VolumeFiles) -> anyhow::Result<Volume> {
-    let (VolumeFiles { cluster, credential, addresses }, options) = (files, Options::default());
+    let (VolumeFiles { cluster, credential, addresses, .. }, options) = (files, Options::default());
     let result = match cluster {
         _ if arguments.standby => Volume::wait_for_takeover(credential, addresses, options).await,
         Some(cluster) => return arguments.attach.attach(cluster, credential, options).await,
@@ -144,18 +152,36 @@ async fn attach_volume(arguments: &Arguments, files: &VolumeFiles) -> anyhow::Re
     result.context("cannot attach")
 }
 
+/// The check has a thread of its own, because the backup disk may hang.
+async fn wait_for_backup_conflict(setup: SignerSetup) -> anyhow::Error {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let watch_options = move || {
+        if let Some(error) = setup.wait_for_conflict(|| !sender.is_closed()) {
+            sender.send(error).ok();
+        }
+    };
+    match std::thread::Builder::new().name("backup-check".into()).spawn(watch_options) {
+        Ok(_) => receiver.await.map_or_else(Into::into, Into::into),
+        Err(error) => error.into(),
+    }
+}
+
 async fn serve_volume(
     arguments: &Arguments,
     files: &VolumeFiles,
-    backup_options: Option<BackupOptions>,
+    backup_setup: SignerSetup,
     signer: &SharedSigner,
     workers: &[Runtime],
 ) -> anyhow::Result<()> {
     let stop = watch_stop_signals()?.shared();
     let (listener, socket_file) = bind_private_socket(&arguments.socket)?;
     let start_signer = async {
-        let volume = attach_volume(arguments, files).await?;
-        let backups = backup_options.map(|options| BackupLoop::start(&volume, options)).transpose()?;
+        let volume = tokio::select! {
+            biased;
+            volume = attach_volume(arguments, files) => volume?,
+            error = wait_for_backup_conflict(backup_setup.clone()), if arguments.standby => return Err(error),
+        };
+        let backups = backup_setup.options.map(|options| BackupLoop::start(&volume, options)).transpose()?;
         *signer.lock() = Some(Signer { volume: volume.clone(), backups });
         print_server_message(format!(
             "Serving {} sectors at unix:{}",

@@ -11,11 +11,13 @@ mod signer;
 mod wallet;
 
 use std::io::{BufRead, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, bail, ensure};
 use clap::Parser;
 use ramvault::{Addresses, Credential, Error, InvalidArgument, Lifecycle, Options, Volume};
-use ramvault_backup::{BackupArguments, BackupLoop, BackupOptions};
+use ramvault_backup::{BackupLoop, BackupOptions, SignerBackupArguments, SignerSetup};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -37,7 +39,7 @@ struct Arguments {
     words: Vec<String>,
 
     #[command(flatten)]
-    backup: BackupArguments,
+    backup: SignerBackupArguments,
 }
 
 /// What an attach needs.
@@ -45,6 +47,7 @@ struct Settings {
     credential: Credential,
     addresses: Addresses,
     backup_options: Option<BackupOptions>,
+    is_attached: Arc<AtomicBool>,
 }
 
 struct AttachedSigner {
@@ -69,9 +72,11 @@ fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     // The backup loop logs its failures.
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
-    let load_settings = |credential_path, addresses_path| {
+    let load_settings = |credential_path: &str, addresses_path, is_standby| {
         let (credential, addresses) = load_volume_files(credential_path, addresses_path)?;
-        anyhow::Ok(Settings { credential, addresses, backup_options: arguments.backup.load_options()? })
+        let setup = arguments.backup.prepare_signer((&credential, credential_path.as_ref()), is_standby)?;
+        let is_attached = exit_on_backup_conflict(setup.clone());
+        anyhow::Ok(Settings { credential, addresses, backup_options: setup.options, is_attached })
     };
     match &arguments.words[..] {
         [command, paths @ ..] if command == "link" && paths.len() >= 4 && paths.len() % 2 == 0 => {
@@ -79,10 +84,10 @@ fn main() -> anyhow::Result<()> {
             ramvault::block_on(link::link_volumes(&volumes.collect::<Result<Vec<_>, _>>()?))
         }
         [credential_path, addresses_path] => {
-            serve_requests(&load_settings(credential_path, addresses_path)?, None)
+            serve_requests(&load_settings(credential_path, addresses_path, false)?, None)
         }
         [command, credential_path, addresses_path] if command == "standby" => {
-            let settings = load_settings(credential_path, addresses_path)?;
+            let settings = load_settings(credential_path, addresses_path, true)?;
             let takeover =
                 Volume::wait_for_takeover(&settings.credential, &settings.addresses, Options::default());
             let volume = ramvault::block_on(takeover)?;
@@ -91,6 +96,19 @@ fn main() -> anyhow::Result<()> {
         }
         _ => bail!("usage: {USAGE}"),
     }
+}
+
+/// Until the returned flag is set, the process exits if its takeover would end or redirect the volume's backups.
+fn exit_on_backup_conflict(setup: SignerSetup) -> Arc<AtomicBool> {
+    let is_attached = Arc::new(AtomicBool::new(false));
+    let flag = Arc::clone(&is_attached);
+    std::thread::spawn(move || {
+        if let Some(error) = setup.wait_for_conflict(|| !flag.load(Ordering::Relaxed)) {
+            eprintln!("Error: {error}");
+            std::process::exit(1);
+        }
+    });
+    is_attached
 }
 
 fn load_volume_files(credential_path: &str, addresses_path: &str) -> anyhow::Result<(Credential, Addresses)> {
@@ -140,6 +158,7 @@ fn answer_requests(settings: &Settings, signer: &mut Option<AttachedSigner>) -> 
 }
 
 fn start_signer(volume: Volume, settings: &Settings) -> anyhow::Result<AttachedSigner> {
+    settings.is_attached.store(true, Ordering::Relaxed);
     let backups = settings.backup_options.clone().map(|options| BackupLoop::start(&volume, options));
     // Only a lack of threads fails it, which says nothing about a request.
     let backups = backups.transpose().map_err(|error| Error::System(error.to_string()))?;

@@ -1,12 +1,14 @@
 //! The example signer's backups.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
+use ramvault::Version;
+use ramvault_backup::{BackupWriter, Catalog, Content, Position, Recipients, Record};
 use serde_json::{Value, json};
 
 use super::{BackupStore, get_directory};
 use crate::example_signer::process::{SignerProcess, create_signer_command};
-use crate::support::alerts::is_alert_firing;
+use crate::support::alerts::{is_alert_firing, scrape_address};
 use crate::support::{TestCluster, assert_refusal, assert_success, run_with_input, wait_until};
 
 pub fn start_signer_with_backups(
@@ -67,6 +69,56 @@ fn a_standby_continues_the_chain_of_a_killed_signer() {
 }
 
 #[test]
+fn a_standby_without_backups_exits_when_the_volume_gets_some() {
+    let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
+    let (volume, socket_path) = (cluster.attach(), store.get_path("socket"));
+    let mut example = SignerProcess::start_standby(&cluster);
+    let mut server = cluster.command("serve");
+    let mut server =
+        server.args(["--standby", "--socket", &socket_path]).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the server listens", || std::fs::exists(&socket_path).unwrap());
+
+    let _signer = start_signer_with_backups(&cluster, &store, &[]);
+    wait_until("the server exits", || server.try_wait().unwrap().is_some());
+    assert_refusal(server.wait_with_output().unwrap(), "this volume has backups in");
+    assert!(!example.wait_for_exit().success());
+    assert_refusal(cluster.run(&["serve", "--force", "--socket", &socket_path]), "--no-backups");
+    volume.write(1, b"not fenced").wait().unwrap();
+    assert_success(run_with_input(create_signer_command(&cluster).arg("--no-backups"), b""));
+}
+
+#[test]
+fn a_dry_run_refuses_a_future_time_and_a_damaged_earlier_backup() {
+    let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
+    super::write_sectors(&cluster, 1..2, 1);
+    (0..2).for_each(|_| _ = assert_success(store.run_export(&cluster)));
+    let key = cluster.cluster().load_credential().unwrap().get_manifest_key();
+    let open_catalog = || Catalog::open(store.get_path("backups").as_ref(), key.get_verifying_key()).unwrap();
+    let run_test = |option| store.run_restore(&["--dry-run", "--dir", get_directory(&cluster), option]);
+    let increment = open_catalog().load_chain().unwrap().get_newest().clone();
+    let mut manifest = increment.manifest.clone();
+    manifest.unix_time_ms += 86_400_000;
+    std::fs::write(increment.path.join("manifest"), manifest.encode(&key)).unwrap();
+    assert_refusal(
+        run_test("--max-age-seconds=600"),
+        "has a time in the future, so its age is unknown. Check",
+    );
+
+    let recipients = Recipients::load(&[store.get_path("identity.pub")]).unwrap();
+    let writer =
+        BackupWriter::new(&open_catalog(), Position::NewChain, (100, manifest.version), &key, &recipients);
+    let record =
+        Record { sector: 1, version: Version::UNWRITTEN, content: Content::Missing, is_unverified: false };
+    writer.write_backup([Ok(record)].into_iter()).unwrap();
+    assert_refusal(run_test("--max-age-seconds=600"), "has missing sectors");
+    assert_success(run_test("--until=3"));
+    std::fs::remove_dir_all(&increment.path).unwrap();
+    assert_refusal(run_test("--until=3"), "0000000002-incremental is missing");
+    let report: Value = serde_json::from_slice(&assert_success(run_test("--allow-older-copies"))).unwrap();
+    assert_eq!((&report["written_count"], &report["backup"]["missing_count"]), (&json!(1), &json!(1)));
+}
+
+#[test]
 fn wrong_backup_options_and_a_scrape_fence_nobody() {
     let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
     let (volume, request) = (cluster.attach(), json!({"show": {"wallet": 1}}).to_string());
@@ -102,6 +154,11 @@ fn a_failing_backup_disk_raises_an_alert_and_payments_continue() {
     let before = scrape_metrics(&mut signer);
     assert_success(run_with_input(Command::new("promtool").args(["check", "metrics"]), before.as_bytes()));
     assert!(!is_alert_firing(&before, &before, "RamvaultBackupFailing"));
+    // `RamvaultBackupEnded` joins the signer's series with the hosts' by this label.
+    let labels = before.split("\nramvault_backup_enabled{").nth(1).unwrap().split('}').next().unwrap();
+    let host_metrics =
+        scrape_address(cluster.cluster().deployment().hosts[0].metrics_address.as_ref().unwrap());
+    assert!(host_metrics.contains(&format!("ramvault_member_signer_connected{{{labels},")), "{labels}");
 
     wait_until("a file replaces the directory", || {
         std::fs::remove_dir_all(store.get_path("backups")).ok();
