@@ -34,7 +34,7 @@ One entry of discards per write-back batch carries no shards. The line is reusab
 ## Smaller changes
 
 - Homes attach while the lines are read, not afterwards. The lines cannot change once the cache array is attached, and nothing is served until both are done.
-- An unavailable home refuses reads of its sectors even if they are in memory. Serving them would be correct, but whether a read works would then depend on the read cache.
+- An unavailable home refuses reads of its sectors even if they are in memory. Serving them would be correct, but whether a read works would then depend on the read cache. A lost home is [the exception](bugs/lost-home-hid-the-last-copy.md).
 - Placement is a keyed rotation of each row of `home_count` sectors, not a format-preserving cipher. It is a permutation by construction, needs one SipHash and no cycle walking,
   and fills the homes exactly. Strides of 1 to 65,536 put 850 to 1,150 of 64,000 sectors on each of 64 homes.
 - The first draft counted unfinished `stable` waits against `max_open_writes`. One slow member stalls `stable`, so repeated `wait_erased` calls would have blocked all writes. They have their own limit.

@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
-use ramvault::{Error, Options, Volume, block_on};
+use ramvault::{Error, OnlineMigrationSpec, Options, Volume, block_on};
 use ramvault_host::ArrayState;
 use serde_json::json;
 
@@ -235,6 +235,22 @@ fn a_signer_that_is_fenced_after_the_recovery_offers_its_sectors_once_the_volume
     let volume = cluster.attach();
     assert_no_sector_is_lost(&volume);
     assert_eq!(volume.read(0).wait().unwrap().data().unwrap()[1], 1, "an older copy replaced a write");
+}
+
+#[test]
+fn a_signer_migrates_a_lost_home_from_its_memory() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let (target, volume) = (cluster.start_target(1, SECTOR_COUNT), fill_home(&cluster));
+    cluster.kill_members(&Vec::from_iter((0..7).map(|slot| (HOME, slot))));
+    wait_until("the signer reports the loss", || {
+        let volume = volume.with_deadline(Instant::now() + Duration::from_secs(1));
+        matches!(volume.wait_erased(0, ramvault::Version::UNWRITTEN).wait(), Err(Error::Lost { .. }))
+    });
+    assert_no_sector_is_lost(&volume);
+    let (credential, addresses) =
+        (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
+    volume.migrate_to(&OnlineMigrationSpec::new(&credential, &addresses)).unwrap();
+    assert_no_sector_is_lost(&target.attach());
 }
 
 #[test]

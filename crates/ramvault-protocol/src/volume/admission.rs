@@ -156,7 +156,9 @@ impl<C> VolumeState<C> {
     fn open_without_body(&mut self, sector: u64, step: Step) -> Result<OperationId, VolumeError> {
         let location = self.check_sector(sector)?;
         let key = self.sectors.find_key(sector as u32);
-        if key.is_some_and(|key| self.is_line_read(&step, key)) {
+        if key.is_some_and(|key| self.is_line_read(&step, key))
+            || self.is_last_copy_read(&step, sector as u32, location)
+        {
             self.check_volume_admission(&[location])?;
         } else {
             self.check_admission(&[location])?;
@@ -230,7 +232,9 @@ impl<C> VolumeState<C> {
                 }
                 state.open_operation_count += 1;
             }
-            if self.is_line_read(&self.scheduler[id].step, entry) {
+            let (step, sector, location) =
+                (&self.scheduler[id].step, self.sectors[entry].sector, self.sectors[entry].location);
+            if self.is_line_read(step, entry) || self.is_last_copy_read(step, sector, location) {
                 continue;
             }
             self.wait_for_recovery(home, id);
@@ -278,6 +282,17 @@ impl<C> VolumeState<C> {
     /// without the home too, which may be lost already.
     fn is_line_read(&self, step: &Step, key: EntryKey) -> bool {
         matches!(step, Step::Read) && self.is_ready() && self.sectors[key].line.is_some()
+    }
+
+    /// A committed value in memory is its sector's newest, and no other copy outlasts a lost home. A migration's reads
+    /// must verify the members instead.
+    fn is_last_copy_read(&self, step: &Step, sector: u32, location: HomeLocation) -> bool {
+        matches!(step, Step::Read)
+            && self.is_permanently_unavailable(location.home)
+            && self.is_home_ready(location.home)
+            && self.serving_config.is_none()
+            && self.sectors.has_value(sector, location)
+            && !self.has_uncommitted_write(sector)
     }
 
     pub(super) fn check_admission(&self, locations: &[HomeLocation]) -> Result<(), VolumeError> {

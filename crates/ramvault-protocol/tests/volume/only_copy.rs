@@ -223,3 +223,17 @@ fn the_copies_of_a_signer_that_is_fenced_during_a_restore_pass_the_version_proof
     simulation.run_all_arrays(successor);
     assert_eq!(simulation.verify_successor().1, []);
 }
+
+#[test]
+fn a_committed_value_in_memory_stays_readable_after_its_home_is_lost() {
+    let (mut simulation, signer) = start_filled_signer(true);
+    let sectors = simulation.find_sectors(0);
+    simulation.write(signer, sectors[0]);
+    simulation.run_confirmations(signer);
+    let lost = Unavailability { lost_slots: (0..7).map(Slot).collect(), ..*UNAVAILABILITY };
+    simulation.deliver_event(signer, 0, ArrayEvent::Availability(Err(lost)));
+    let [uncommitted, committed] = [0, 1].map(|index| simulation.read(signer, sectors[index]));
+    simulation.run_arrays(signer, &[CACHE]);
+    assert!(matches!(simulation.get_result(uncommitted), Some(Err(VolumeError::Unavailable(_)))));
+    assert!(matches!(simulation.get_result(committed), Some(Ok(_))));
+}
