@@ -12,7 +12,7 @@ from ramvault import SectorWrite, Volume
 
 
 @pytest.mark.parametrize("sector", [None, False])
-def test_a_sector_that_is_no_integer_is_not_sector_zero(volume: Volume, sector: Any) -> None:
+def test_a_sector_that_is_no_integer_is_not_sector_zero(volume: Volume, sector: object) -> None:
     version = volume.write(0, b"key")
     calls: list[tuple[Any, ...]] = [
         (volume.read, sector),
@@ -34,6 +34,14 @@ def test_a_sector_that_is_no_integer_is_not_sector_zero(volume: Volume, sector: 
 def test_a_socket_path_with_a_comma_is_refused(tmp_path: Path) -> None:
     with pytest.raises(ValueError, match="has a comma"):
         Volume(tmp_path / "signer.sock,2")
+
+
+def test_a_socket_path_means_what_it_means_to_the_kernel(cluster: Cluster, volume: Volume) -> None:
+    link = cluster.directory / "cluster/link"
+    link.symlink_to(link.parent)
+    for path in [f"{link}/../{cluster.socket_path.name}", f"/{cluster.socket_path}"]:
+        with Volume(path, timeout=TIMEOUT_S) as other:
+            assert other.describe() == volume.describe()
 
 
 def test_an_infinite_timeout_does_not_expire(volume: Volume) -> None:

@@ -6,11 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from google.protobuf.message import Message
+from ramvault.v1.volume_pb2 import WriteResponse
 
 import ramvault
 from conftest import TIMEOUT_S, Cluster
 from ramvault import Volume
-from ramvault.v1.volume_pb2 import WriteResponse
 
 
 def test_a_write_that_timed_out_undoes_no_later_discard(

@@ -3,6 +3,7 @@
 import os
 import signal
 from collections.abc import Callable
+from typing import Any
 
 import pytest
 
@@ -48,3 +49,20 @@ def test_a_dropped_scan_frees_its_snapshot(volume: Volume) -> None:
 
     for _ in range(5):
         wait_until(start_scan)
+
+
+def test_an_interrupted_scan_never_passes_for_a_complete_one(volume: Volume) -> None:
+    scan = volume.scan()
+    items: Any = scan.items
+    receive_response = items.receive_response
+
+    def interrupt_receive() -> None:
+        items.receive_response = receive_response
+        receive_response()
+        raise KeyboardInterrupt
+
+    items.receive_response = interrupt_receive
+    with pytest.raises(KeyboardInterrupt):
+        next(scan.items)
+    with pytest.raises(ramvault.UnavailableError, match="interrupted"):
+        list(scan)

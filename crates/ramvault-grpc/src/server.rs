@@ -16,12 +16,15 @@ use crate::calls::Calls;
 use crate::connection::{accept_connections, create_worker_queue};
 use crate::proto::DESCRIPTORS;
 use crate::proto::volume_server::{SERVICE_NAME, VolumeServer};
-use crate::service::Service;
+use crate::service::{MAX_EXECUTE_STREAMS, Service};
 
 const MAX_CALLS_PER_CONNECTION: u32 = 256;
 /// Beyond this many calls that were cancelled before the server read them, it closes their connection, and so fails
 /// its other calls. It is more than a socket's buffer holds after a stall.
 const MAX_UNREAD_CANCELLED_CALLS: usize = 65_536;
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+/// Only an `Execute` stream is left unread, so its connection's other calls keep a window.
+const CONNECTION_WINDOW_BYTES: u32 = (2 * MAX_EXECUTE_STREAMS as u32 + 2) * STREAM_WINDOW_BYTES;
 /// Well above a full batch, so that one with a few sectors too many gets the library's error.
 const MAX_REQUEST_BYTES: usize = 4 * ramvault::MAX_BATCH_SECTORS * ramvault::SECTOR_BYTES;
 /// The health check fails once the cache array has not confirmed this signer for this long.
@@ -58,6 +61,8 @@ pub async fn serve<E: From<tonic::transport::Error>>(
         let server = Server::builder()
             .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
             .http2_max_pending_accept_reset_streams(Some(MAX_UNREAD_CANCELLED_CALLS))
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .add_routes(routes.clone())
             .serve_with_incoming_shutdown(connections, std::future::pending());
         servers.spawn_on(server, worker);

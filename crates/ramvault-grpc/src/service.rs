@@ -20,7 +20,7 @@ use crate::write_order::StreamId;
 
 /// The volume's other snapshots stay free for its backups.
 const MAX_SCANS: usize = 2;
-const MAX_EXECUTE_STREAMS: usize = 64;
+pub(crate) const MAX_EXECUTE_STREAMS: usize = 64;
 /// With this many unanswered calls, a stream is not read.
 const MAX_OPEN_CALLS: usize = 4096;
 

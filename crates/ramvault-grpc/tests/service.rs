@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::{TryStreamExt, stream};
@@ -433,4 +435,30 @@ async fn reflection_lists_the_services() {
     let mut responses = client.server_reflection_info(stream::iter([request])).await.unwrap().into_inner();
     let text = format!("{:?}", responses.message().await.unwrap().unwrap());
     assert!(text.contains("ramvault.v1.Volume") && text.contains("grpc.health.v1.Health"), "{text}");
+}
+
+#[tokio::test]
+async fn streams_whose_replies_are_unread_block_no_other_call_of_their_connection() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    server.write(&[create_write(1, None, b"key")]).await.unwrap();
+    let (call_count, mut streams) = (Arc::new(AtomicUsize::new(0)), Vec::new());
+    for _ in 0..2 {
+        let call_count = Arc::clone(&call_count);
+        let calls = stream::repeat_with(move || {
+            call_count.fetch_add(1, Ordering::Relaxed);
+            let revoked_tickets = vec![Ticket { server_id: 1, number: 1 }; 64];
+            let read = proto::ReadRequest { sector: Some(1), revoked_tickets, ..Default::default() };
+            proto::Call { id: 0, timeout_us: 0, request: Some(call::Request::Read(read)) }
+        });
+        streams.push(server.get_client().execute(calls).await.unwrap());
+    }
+    // Until the streams have stood still for 100 reads.
+    let mut idle_read_count = 0;
+    while idle_read_count < 100 {
+        let previous_count = call_count.load(Ordering::Relaxed);
+        tokio::time::timeout(Duration::from_secs(60), server.read(2)).await.expect("the read is blocked");
+        let is_idle = call_count.load(Ordering::Relaxed) == previous_count;
+        idle_read_count = if is_idle { idle_read_count + 1 } else { 0 };
+    }
 }

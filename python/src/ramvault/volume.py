@@ -8,6 +8,7 @@ import time
 import urllib.parse
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from typing import Self, TypeVar
 
 import grpc
@@ -67,7 +68,8 @@ class Volume:
 
     def __init__(self, socket_path: str | os.PathLike[str], *, timeout: float = 10.0) -> None:
         self.timeout = timeout
-        path = os.path.abspath(socket_path)
+        # `abspath` would remove `..` after a symbolic link, and gRPC takes a leading `//` for a host name.
+        path = "/" + os.fspath(Path(socket_path).absolute()).lstrip("/")
         if "," in path:
             raise ValueError(f"socket_path {path!r} has a comma, which gRPC takes for a list of sockets")
         address = "unix:" + urllib.parse.quote(os.fsencode(path))
@@ -281,22 +283,33 @@ class _ScanItems(Iterator[tuple[int, Sector | Absence]]):
         self, volume: Volume, responses: "grpc._CallIterator[messages.ScanResponse]", timeout: float
     ) -> None:
         self._volume, self._responses, self._timeout = volume, responses, timeout
-        self._silence_error: UnavailableError | None = None
+        self._error: UnavailableError | None = None
         self._items: deque[messages.ScanItem] = deque()
 
     def __next__(self) -> tuple[int, Sector | Absence]:
-        while not self._items:
-            self._items.extend(self.receive_response().items)
-        item = self._items.popleft()
-        return item.sector, decode_sector(item.stored) if item.HasField("stored") else Absence(item.absence)
+        try:
+            while not self._items:
+                self._items.extend(self.receive_response().items)
+            item = self._items.popleft()
+            value = decode_sector(item.stored) if item.HasField("stored") else Absence(item.absence)
+            return item.sector, value
+        except (StopIteration, VolumeError):
+            raise
+        except BaseException:
+            # An interruption, as by Ctrl-C, can drop a response, and the stream would still end normally.
+            self._error = UnavailableError("unavailable: the scan was interrupted; start another")
+            self._responses.cancel()
+            raise
 
     def receive_response(self) -> messages.ScanResponse:
+        if self._error is not None:
+            raise self._error
         has_ended = threading.Event()
         threading.Thread(target=self._watch_server, args=[has_ended], daemon=True).start()
         try:
             return next(self._responses)
         except grpc.RpcError as failure:
-            raise self._silence_error or convert_error(failure, is_write=False) from None
+            raise self._error or convert_error(failure, is_write=False) from None
         finally:
             has_ended.set()
 
@@ -306,7 +319,7 @@ class _ScanItems(Iterator[tuple[int, Sector | Absence]]):
             try:
                 self._volume.describe(timeout=self._timeout)
             except UnavailableError as error:
-                self._silence_error = error
+                self._error = error
                 self._responses.cancel()
                 return
             except VolumeError:

@@ -253,6 +253,19 @@ fn write_refuses_an_empty_or_unreadable_input() {
     assert_eq!(assert_success(cluster.read_sector(7)), [0; 4096]);
 }
 
+/// `journal/bugs/failed-producer-looks-like-a-short-input.md`
+#[test]
+#[should_panic(expected = "the partial input has replaced the sector")]
+fn write_stores_nothing_from_a_producer_that_fails_midway() {
+    let cluster = TestCluster::start(1, 64);
+    assert_success(cluster.write_sector(7, b"old key"));
+    let mut command = Command::new("sh");
+    command.args(["-c", "(printf new; exit 1) | \"$0\" write 7"]).arg(get_ramvault_path());
+    command.env("RAMVAULT_DIR", cluster.directory()).output().unwrap();
+    let sector = assert_success(cluster.read_sector(7));
+    assert!(sector.starts_with(b"old key"), "the partial input has replaced the sector");
+}
+
 #[test]
 fn read_refuses_an_unwritable_output_before_it_fences_a_signer() {
     let cluster = TestCluster::start(1, 64);

@@ -25,6 +25,7 @@ use super::preload::Preload;
 use super::scheduler::{OpenOperation, Scheduler, Step, is_later_generation};
 use super::sectors::{EntryKey, SectorTable};
 use super::snapshot::Snapshots;
+use super::update_many::DecisionBudget;
 use super::write_back::Eviction;
 use super::{
     ArraySurvey, Body, Completion, HomeLocation, OperationId, Outcome, ProbeReport, SnapshotId,
@@ -126,6 +127,7 @@ pub struct VolumeState<C> {
     pub(super) attach_lock_deadline: Option<Timestamp>,
     /// When to look next for operations that a silent home keeps ahead of others in a lock queue.
     pub(super) lock_scan_time: Option<Timestamp>,
+    pub(super) decision_budget: DecisionBudget,
     /// New operations that are queued for a lock whose owner waits for the recovery of an array that they do not need.
     pub(super) delayed_operations: Vec<OperationId>,
     /// When to refuse the next operation that waits for an unavailable array.
@@ -175,6 +177,7 @@ impl<C> VolumeState<C> {
             expiry_deadline: None,
             attach_lock_deadline: None,
             lock_scan_time: None,
+            decision_budget: DecisionBudget::default(),
             delayed_operations: Vec::new(),
             recovery_deadline: None,
             zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes()).into()),

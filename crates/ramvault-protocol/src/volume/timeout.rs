@@ -27,6 +27,7 @@ impl<C> VolumeState<C> {
             self.expiry_deadline,
             self.attach_lock_deadline,
             self.lock_scan_time,
+            self.decision_budget.has_waiters().then_some(self.now),
             self.delayed_operations.first().map(|_| self.now),
             self.recovery_deadline,
             call_deadline,
@@ -53,6 +54,7 @@ impl<C> VolumeState<C> {
         if is_due(self.expiry_deadline, self.now) {
             self.expire_operations();
         }
+        self.renew_decision_budget();
         self.run_woken_operations();
     }
 

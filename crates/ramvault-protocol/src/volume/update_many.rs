@@ -1,11 +1,29 @@
 //! Updates of several sectors: lock and load all, hand the values to a function, and send one write.
 
+use std::collections::VecDeque;
 use std::mem;
 
 use super::scheduler::{Step, Target};
 use super::stalled_homes::SectorAccess;
 use super::{OperationId, Outcome, UpdateDecision, VolumeError, VolumeState};
 use crate::Timestamp;
+
+/// The most sectors that are handed to functions between two calls of `handle_timeout`. The functions run on the
+/// volume's thread, which reads no answer and expires no call meanwhile.
+const MAX_DECIDED_SECTORS: usize = 4_096;
+
+#[derive(Default)]
+pub(super) struct DecisionBudget {
+    sector_count: usize,
+    /// Updates that have their locks and values. It is empty while `sector_count` is below the limit.
+    waiters: VecDeque<OperationId>,
+}
+
+impl DecisionBudget {
+    pub fn has_waiters(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+}
 
 impl<C> VolumeState<C> {
     /// Completes with `Outcome::UpdateManyReady`. Follow that with `finish_update_many` or `cancel_update`.
@@ -61,13 +79,29 @@ impl<C> VolumeState<C> {
         if self.scheduler.is_blocked(id) {
             return Ok(());
         }
+        if self.decision_budget.sector_count >= MAX_DECIDED_SECTORS {
+            self.decision_budget.waiters.push_back(id);
+            self.scheduler.block(id);
+            return Ok(());
+        }
         let operation = &mut self.scheduler[id];
+        self.decision_budget.sector_count += operation.targets.len();
         let values = operation.targets.iter().map(|target| self.sectors[target.entry].value.clone());
         let values = values.collect::<Option<_>>().expect("every sector was just found in memory");
         let context = operation.context.take().expect("only AwaitDecision lacks a context");
         operation.step = Step::AwaitDecision;
         self.push_completion(context, Ok(Outcome::UpdateManyReady(values)));
         Ok(())
+    }
+
+    pub(super) fn renew_decision_budget(&mut self) {
+        self.decision_budget.sector_count = 0;
+        while self.decision_budget.sector_count < MAX_DECIDED_SECTORS
+            && let Some(id) = self.decision_budget.waiters.pop_front()
+        {
+            self.scheduler.wake(id);
+            self.run_operation(id);
+        }
     }
 
     /// Writes the sectors that are not kept as one batch, and unlocks all without waiting for the commit.

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use ramvault_protocol::volume::{
-    InvalidArgument, Outcome, UnavailableCause, UnknownCause, UpdateDecision, VolumeError, WriteRouting,
+    InvalidArgument, Outcome, UnavailableCause, UnknownCause, UpdateDecision, VolumeConfig, VolumeError,
+    WriteRouting,
 };
 
-use crate::simulation::{CACHE, SECOND, create_simulation};
+use crate::simulation::{CACHE, SECOND, Simulation, create_simulation};
 
 #[test]
 fn transfers_into_one_sector_commit_in_one_round_trip() {
@@ -180,4 +181,23 @@ fn a_fenced_signer_commits_no_decision_that_rests_on_an_old_kept_sector() {
     simulation.finish_update_many(update, vec![UpdateDecision::Keep, UpdateDecision::Discard]);
     simulation.run_arrays(stale, &[1]);
     assert_eq!(simulation.checker.get_current_value(discarded).version.counter, 0, "the discard took effect");
+}
+
+#[test]
+fn a_queue_of_large_updates_lets_the_timers_run_between_its_functions() {
+    let mut simulation = Simulation::new(64, 2, 1024, VolumeConfig::default());
+    let (signer, sectors) = (simulation.attach_signer(), Vec::from_iter(0..64));
+    let updates = Vec::from_iter((0..100).map(|_| simulation.begin_update_many(signer, &sectors)));
+    simulation.run_all_arrays(signer);
+    let mut turn_count = 1;
+    for update in updates {
+        if simulation.get_update_input(update).is_none() {
+            turn_count += 1;
+            simulation.advance_time(signer, Duration::ZERO);
+        }
+        simulation.finish_update_many(update, vec![UpdateDecision::Keep; 64]);
+        simulation.run_all_arrays(signer);
+        assert_eq!(simulation.get_result(update), Some(&Ok(Outcome::Unchanged)));
+    }
+    assert_eq!(turn_count, 2);
 }

@@ -12,7 +12,7 @@ use zeroize::Zeroizing;
 use crate::message::{Envelope, Message, MessageKind, Transfer};
 use crate::wallet::{LimitReached, Payment, Wallet};
 
-/// The limit on pending transfers in each direction. The slots take at most 2 KB of the sector.
+/// The limit on pending transfers in each direction. The slots take at most 3.3 KB of the sector.
 pub const SLOT_COUNT: usize = 32;
 const FORMAT_TAG: [u8; 8] = *b"channel1";
 
@@ -39,6 +39,8 @@ pub struct Channel {
     pub peer_volume_id: VolumeId,
     outgoing: [OutgoingSlot; SLOT_COUNT],
     incoming: [IncomingSlot; SLOT_COUNT],
+    /// The transfer of each incoming slot's decision. It is last, so that the zeros after an older channel are `None`.
+    decided_transfers: [Option<Transfer>; SLOT_COUNT],
 }
 
 impl Channel {
@@ -48,8 +50,17 @@ impl Channel {
         peer_partition: u64,
         peer_volume_id: VolumeId,
     ) -> Self {
-        let (outgoing, incoming) = Default::default();
-        Self { format_tag: FORMAT_TAG, key, partition, peer_partition, peer_volume_id, outgoing, incoming }
+        let (outgoing, incoming, decided_transfers) = Default::default();
+        Self {
+            format_tag: FORMAT_TAG,
+            key,
+            partition,
+            peer_partition,
+            peer_volume_id,
+            outgoing,
+            incoming,
+            decided_transfers,
+        }
     }
 
     pub fn decode(data: &[u8]) -> anyhow::Result<Self> {
@@ -102,12 +113,22 @@ impl Channel {
     /// Step 2, at the payee: credits it or rejects the transfer, once. A repeat gets the recorded decision.
     fn decide_transfer(&mut self, payee: Option<&mut Wallet>, request: Message) -> anyhow::Result<Envelope> {
         let slot = &mut self.incoming[usize::from(request.slot_index)];
+        let decided_transfer = &mut self.decided_transfers[usize::from(request.slot_index)];
         let sequence_number = request.sequence_number;
         if sequence_number == slot.sequence_number + 1 {
             let is_credited = payee.is_some_and(|payee| payee.credit(request.transfer.amount).is_ok());
             *slot = IncomingSlot { sequence_number, is_credited };
+            *decided_transfer = Some(request.transfer);
         }
+        ensure!(
+            sequence_number <= slot.sequence_number,
+            "this volume lacks earlier transfers of the channel, as after its restore from a backup"
+        );
         ensure!(sequence_number == slot.sequence_number, "the request's transfer is already settled");
+        ensure!(
+            decided_transfer.is_none_or(|transfer| transfer == request.transfer),
+            "another transfer had this sequence number, as after a restore of the payer's volume from a backup"
+        );
         let kind = MessageKind::Reply { is_credited: slot.is_credited };
         let reply = Message { source: self.partition, destination: self.peer_partition, kind, ..request };
         Envelope::authenticate(reply, &self.key)

@@ -335,6 +335,21 @@ fn a_pending_transfer_applies_once_across_a_migration() {
 }
 
 #[test]
+fn a_transfer_from_a_restored_channel_does_not_pass_for_an_earlier_one() {
+    let partitions = start_partitions(2, &[]);
+    let (payer, channel_sector) = (&partitions[0], 1);
+    let old_channel = payer.cluster.attach().read(channel_sector).wait().unwrap();
+    route_request(&partitions, 0, &create_transfer(WALLETS[0], 1, 1, 1, WALLETS[0]));
+    payer.cluster.attach().write(channel_sector, old_channel.data().unwrap()).wait().unwrap();
+
+    let payment = create_transfer(WALLETS[1], 1, 500, 1, WALLETS[1]);
+    let (_, request) = list_messages(&payer.call(&payment)).remove(0);
+    let answer = partitions[1].call(&request);
+    assert!(answer.to_string().contains("another transfer had this sequence number"), "{answer}");
+    assert_eq!(payer.show_wallet(WALLETS[1])["pending_amount"], 500);
+}
+
+#[test]
 fn a_settled_transfer_keeps_its_result_until_it_is_fetched() {
     let partitions = start_partitions(2, &[]);
     let assert_retry = |request: &Value| {
