@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The checks that take volumes of releases 0.1.0 and 0.2.0 through the previous release, `old`, to `new`.
+# The checks that take volumes of releases 0.1.0 and 0.2.0 through 0.3.0, `old`, to `new`.
 # shellcheck source=scripts/upgrade/fixtures.sh
 source "${BASH_SOURCE%/*}/fixtures.sh"
 : "${release_1:?}" "${release_2:?}"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The checks of the previous release, `old`, against `new`.
+# The checks of release 0.3.0, `old`, against `new`.
 # shellcheck source=scripts/upgrade/fixtures.sh
 source "${BASH_SOURCE%/*}/fixtures.sh"
 

@@ -1,0 +1,81 @@
+#!/usr/bin/env bash
+# The checks that take volumes and backups of release 0.4.0, `release_4`, to `new`.
+# shellcheck source=scripts/upgrade/fixtures.sh
+source "${BASH_SOURCE%/*}/fixtures.sh"
+: "${release_4:?}"
+
+# Usage: export_backup SIGNER
+export_backup() {
+  "$1" export --force --recipient identity.pub --output backups
+}
+
+# Writes a chain with an increment to `backups`, a copy of it to `released-backups`, and its content to `initial.img`.
+write_released_backups() {
+  "$release_4" backup-key identity >/dev/null
+  "$release_4" volume-key >volume.pub
+  export_backup "$release_4"
+  echo counter=7 | "$release_4" write --force $((SECTOR_COUNT - 1))
+  export_backup "$release_4"
+  cp --archive backups released-backups
+  copy_volume "$release_4" initial.img
+}
+
+# The new signer continues the chain of release 0.4.0, and restores a home from it after a fourth loss.
+restore_home_in_place() {
+  export_backup "$new"
+  kill_members "$new" '.arrays[0].members[:4][].pid'
+  wait_until query_status '.arrays[0].state == "recoverable"'
+  "$new" recover --all --yes
+  wait_until "$new" status
+  "$new" restore backups --identity identity
+  copy_volume "$new" restored.img
+  cmp upgraded.img restored.img
+}
+
+restore_released_backups() {
+  create_directory "$new" restored
+  "$new" up --restore-from volume.pub --arrays 1 --sectors "$SECTOR_COUNT" --enclave initial-enclave
+  "$new" restore released-backups --identity identity --volume-key volume.pub --to "$RAMVAULT_DIR" --yes
+  "$new" list-unverified >unverified.txt
+  "$new" accept --list unverified.txt
+  copy_volume "$new" restored.img
+  cmp initial.img restored.img
+  erase_volume "$new" --force
+}
+
+upgrade_hosts_and_enclaves() {
+  upgrade_hosts "$new"
+  upgrade_enclaves "$new" "$new" 2
+}
+
+# Usage: upgrade_from_release_4 SIGNER [CREATE_OPTION...]
+# SIGNER serves the load during the upgrade.
+upgrade_from_release_4() {
+  start_hosts "$release_4"
+  wait_until "$release_4" create --arrays 2 --sectors "$SECTOR_COUNT" --enclave initial-enclave "${@:2}"
+  "$release_4" create --dir added --hosts-from "$RAMVAULT_DIR" --arrays 1 --sectors 64
+  echo second | "$release_4" write --dir added 1
+  "$release_4" bench --seconds 0 >/dev/null
+  write_released_backups
+
+  run_under_load "$1" upgrade_hosts_and_enclaves
+
+  query_status 'all(.arrays[].members[]; .release == 2 and .min_release == 2)' >/dev/null
+  copy_volume "$release_4" released-signer.img
+  copy_volume "$new" upgraded.img
+  cmp released-signer.img upgraded.img
+  cmp --ignore-initial=$((LOAD_SECTOR_COUNT * 4096)) initial.img upgraded.img
+  [[ $("$new" read --dir added 1 | head -n 1) == second ]] || fail_check "the added volume lost its sector"
+  "$new" down --dir added --yes
+  restore_home_in_place
+  erase_volume "$new" --force
+  restore_released_backups
+}
+
+check_release_4_with_shared_enclaves() {
+  upgrade_from_release_4 "$release_4"
+}
+
+check_release_4_with_dedicated_enclaves() {
+  upgrade_from_release_4 "$new" --members-per-enclave 1
+}
