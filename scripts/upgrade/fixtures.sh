@@ -3,6 +3,7 @@
 : "${old:?}" "${new:?}"
 
 HOST_COUNT=7
+DOMAIN_COUNT=7
 TIMEOUT_SECONDS=120
 SECTOR_COUNT=8192
 # The load leaves the other sectors as the old release wrote them.
@@ -38,10 +39,16 @@ create_directory() {
   sign_enclave "$1" initial-enclave 1
 }
 
-# Usage: upgrade_enclaves OPERATOR RAMVAULT RELEASE
+# Usage: upgrade_enclaves OPERATOR RAMVAULT RELEASE [OPTION...]
 upgrade_enclaves() {
   sign_enclave "$2" "enclave-$3" "$3"
-  "$1" upgrade "enclave-$3" --timeout-seconds "$TIMEOUT_SECONDS"
+  "$1" upgrade "enclave-$3" --timeout-seconds "$TIMEOUT_SECONDS" "${@:4}"
+}
+
+# Usage: expect_refusal STEP COMMAND...
+expect_refusal() {
+  if "${@:2}" >refusal.log 2>&1; then fail_check "\`${*:2}\` succeeded, expected a refusal"; fi
+  grep "$1" refusal.log || fail_check "\`${*:2}\` does not name the step $1: $(<refusal.log)"
 }
 
 # Usage: run_load SIGNER
@@ -126,7 +133,7 @@ start_hosts() {
   for ((index = 1; index <= HOST_COUNT; index++)); do
     host_names+=("h$index")
     printf '[[host]]\nname = "h%s"\ndomain = "d%s"\naddress = "127.0.0.%s:7400"\nports = [7401, 7500]\n' \
-      "$index" "$index" "$index" >>operator/hosts.toml
+      "$index" $(((index - 1) % DOMAIN_COUNT + 1)) "$index" >>operator/hosts.toml
   done
   for name in "${host_names[@]}"; do
     install -D -m 0600 -t "$name/keys" operator/keys/{platform.key,"$control_file"}

@@ -31,12 +31,6 @@ upgrade_and_verify() {
   erase_volume "$new" --force
 }
 
-# Usage: expect_refusal STEP COMMAND...
-expect_refusal() {
-  if "${@:2}" >refusal.log 2>&1; then fail_check "\`${*:2}\` succeeded, expected a refusal"; fi
-  grep "$1" refusal.log || fail_check "\`${*:2}\` does not name the step $1: $(<refusal.log)"
-}
-
 # Usage: expect_volume_refusal STEP
 # The new commands and the new daemon refuse the volume, and the previous release then still has every member.
 expect_volume_refusal() {

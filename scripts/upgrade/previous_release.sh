@@ -4,18 +4,19 @@
 source "${BASH_SOURCE%/*}/fixtures.sh"
 
 upgrade_enclaves_first() {
-  upgrade_enclaves "$new" "$new" 2
+  upgrade_enclaves "$new" "$new" 2 --keep-min-release
   refuse_conversion 'needs release 0.4.0 or later on host'
   refuse_addition 'needs release 0.4.0 or later on host'
   upgrade_hosts "$new"
 }
 
-# The order of docs/upgrade.md.
+# The order of docs/upgrade.md, but the signer is still old.
 upgrade_hosts_first() {
   upgrade_hosts "$new"
   refuse_conversion 'admits release 0.3.0'
   refuse_addition 'an enclave of release 0.3.0'
-  upgrade_enclaves "$new" "$new" 2
+  expect_refusal 'a signer of release 0.3.0 is connected' upgrade_enclaves "$new" "$new" 2
+  query_status 'all(.arrays[].members[]; .release == 2 and .min_release == 1)' >/dev/null
 }
 
 # `status` succeeds only once every slot of the dead host has a voter on a standby.
@@ -81,7 +82,6 @@ add_volume() {
 }
 
 convert_volume() {
-  run_with_nbd "$old" refuse_conversion 'a signer of release 0.3.0 is connected'
   run_under_load "$new" convert_with_interruption
   query_status '[.arrays[].members[].pid] | unique | length == 13' >/dev/null
   copy_volume "$new" converted.img
@@ -102,7 +102,9 @@ upgrade_deployment() {
   copy_volume "$new" new-signer.img
   cmp old-signer.img new-signer.img
   cmp --ignore-initial=$((LOAD_SECTOR_COUNT * 4096)) initial.img new-signer.img
+  run_under_load "$new" upgrade_enclaves "$new" "$new" 2
   "$new" status --json | jq --exit-status 'all(.arrays[].members[]; .release == 2 and .min_release == 2)' >/dev/null
+  run_under_load "$new" expect_refusal 'protocol version' "$old" read --force 1
   run_under_load "$new" rotate_control_key "$new"
   run_under_load "$new" heal_dead_host
   recover_cache_array
@@ -152,6 +154,20 @@ check_healing_with_new_controllers() {
 
 check_healing_with_old_controllers() {
   upgrade_some_hosts h6 h7
+}
+
+# The order of docs/upgrade.md.
+check_signer_first() {
+  start_hosts "$old"
+  wait_until "$old" create --arrays 2 --sectors "$SECTOR_COUNT" --enclave initial-enclave
+  "$old" bench --seconds 0 >/dev/null
+  copy_volume "$old" initial.img
+  run_under_load "$old" upgrade_hosts "$new"
+  run_under_load "$new" upgrade_enclaves "$new" "$new" 2
+  query_status 'all(.arrays[].members[]; .release == 2 and .min_release == 2)' >/dev/null
+  copy_volume "$new" upgraded.img
+  cmp --ignore-initial=$((LOAD_SECTOR_COUNT * 4096)) initial.img upgraded.img
+  erase_volume "$new"
 }
 
 # Only h1 has the new daemon, which adopts a hung member. An old daemon reports its replacement.
@@ -205,6 +221,53 @@ boot_retired_host() {
 check_retired_host_beside_old_enclaves() {
   retire_first_host
   boot_retired_host "$new"
+  erase_volume "$new" --force
+}
+
+# h1 and h8 share a domain. While h1 may come back with the layout that it had, that domain gains no slot or standby.
+check_retired_host_keeps_its_capacity() {
+  local HOST_COUNT=8
+  start_hosts "$old"
+  wait_until "$old" create --arrays 1 --sectors 64 --standbys 0 --enclave initial-enclave
+  upgrade_hosts "$new"
+  kill_host h1
+  "$new" move --from h1 --dead --to h3 --to h4 --to h5 --timeout-seconds "$TIMEOUT_SECONDS"
+  expect_refusal 'host h1 has not confirmed' "$new" move --from h2 --to h8 --margin 0
+  "$new" assign-standbys --standbys 3
+  query_status '[.arrays[].standbys[] | .host] | length > 0 and all(. != "h8")' >/dev/null
+  cp operator/hosts.toml hosts.toml
+  sed --in-place 2,6d operator/hosts.toml
+  expect_refusal 'host h1 has not confirmed' "$new" move --from h2 --to h8 --margin 0
+  cp hosts.toml operator/hosts.toml
+  start_host "$new" h1
+  wait_until query_status 'all(.hosts[]; .error == null)'
+  "$new" move --from h2 --to h8 --margin 0 --timeout-seconds "$TIMEOUT_SECONDS"
+  erase_volume "$new" --force
+}
+
+# Usage: has_logged_voter NAME
+has_logged_voter() {
+  grep --quiet role=Voter "$1/hosts/$1/host.log"
+}
+
+# The enclaves are still old, so each replacement needs a lease.
+check_crash_while_other_daemons_are_down() {
+  local name pid
+  start_hosts "$old"
+  wait_until "$old" create --arrays 1 --sectors 64 --standbys 0 --enclave initial-enclave
+  upgrade_hosts "$new"
+  pid=$(query_status 'first(.arrays[0].members[] | select(.host == "h1")).pid')
+  for name in "${host_names[@]:1}"; do
+    kill "${host_pids[$name]}"
+    wait "${host_pids[$name]}" || true
+  done
+  : >h1/hosts/h1/host.log
+  kill -KILL "$pid"
+  wait_until has_logged_voter h1
+  for name in "${host_names[@]:1}"; do
+    start_host "$new" "$name"
+  done
+  wait_until "$new" status
   erase_volume "$new" --force
 }
 
@@ -316,9 +379,12 @@ upgrade_local_cluster() {
   [[ $1 == "$old" ]] || layout_options=(--members-per-enclave 1)
   "$1" up --arrays 2 --sectors "$SECTOR_COUNT" --enclave initial-enclave "${layout_options[@]}"
   "$1" bench --seconds 0 >/dev/null
-  run_under_load "$1" upgrade_enclaves "$2" "$new" 2
+  run_under_load "$1" upgrade_enclaves "$2" "$new" 2 --keep-min-release
   # The other release's signer reads and checks every sector that the first one wrote.
   "$2" bench --op read --seconds 0 --verify >/dev/null
+  # Whichever release the command and the host have, the enclaves do not disconnect a signer of 0.3.0.
+  run_with_nbd "$old" expect_refusal 'did not raise\|0.3.0 is connected' "$2" upgrade enclave-2 --timeout-seconds 5
+  run_under_load "$new" upgrade_enclaves "$2" "$new" 2
   erase_volume "$2"
 }
 

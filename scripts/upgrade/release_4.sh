@@ -14,7 +14,7 @@ write_released_backups() {
   "$release_4" backup-key identity >/dev/null
   "$release_4" volume-key >volume.pub
   export_backup "$release_4"
-  echo counter=7 | "$release_4" write --force $((SECTOR_COUNT - 1))
+  "$release_4" bench --force --rate 200 --seconds 1 >/dev/null
   export_backup "$release_4"
   cp --archive backups released-backups
   copy_volume "$release_4" initial.img
@@ -53,7 +53,7 @@ upgrade_hosts_and_enclaves() {
 upgrade_from_release_4() {
   start_hosts "$release_4"
   wait_until "$release_4" create --arrays 2 --sectors "$SECTOR_COUNT" --enclave initial-enclave "${@:2}"
-  "$release_4" create --dir added --hosts-from "$RAMVAULT_DIR" --arrays 1 --sectors 64
+  "$release_4" create --dir added --hosts-from "$RAMVAULT_DIR" --arrays 1 --sectors 64 "${@:2}"
   echo second | "$release_4" write --dir added 1
   "$release_4" bench --seconds 0 >/dev/null
   write_released_backups
@@ -78,4 +78,28 @@ check_release_4_with_shared_enclaves() {
 
 check_release_4_with_dedicated_enclaves() {
   upgrade_from_release_4 "$new" --members-per-enclave 1
+}
+
+refuse_old_signer() {
+  expect_refusal 'a signer of release 0.3.0 is connected' "$new" convert
+  expect_refusal 'a signer of release 0.3.0 is connected' upgrade_enclaves "$new" "$new" 3
+  query_status 'all(.arrays[].members[]; .release == 2)' >/dev/null
+}
+
+# Release 0.4.0 has raised `min_release` beside a signer of 0.3.0, so no sector has a header.
+check_release_4_with_signer_of_release_3() {
+  start_hosts "$old"
+  wait_until "$old" create --arrays 2 --sectors "$SECTOR_COUNT" --enclave initial-enclave
+  "$old" bench --seconds 0 >/dev/null
+  upgrade_hosts "$release_4"
+  upgrade_enclaves "$release_4" "$release_4" 2
+  copy_volume "$old" initial.img
+  upgrade_hosts "$new"
+  run_under_load "$old" refuse_old_signer
+  run_under_load "$new" upgrade_enclaves "$new" "$new" 3
+  copy_volume "$new" upgraded.img
+  cmp --ignore-initial=$((LOAD_SECTOR_COUNT * 4096)) initial.img upgraded.img
+  "$new" backup-key identity >/dev/null
+  restore_home_in_place
+  erase_volume "$new" --force
 }

@@ -177,7 +177,7 @@ impl ArrayPolicy {
         self.verifier.raise_min_release(min_release);
     }
 
-    /// Raises the lowest protocol version of a session with a member. Returns false if `version` is not higher.
+    /// Raises the lowest protocol version of a session with a member or a client. Returns false if `version` is not higher.
     pub fn raise_min_member_version(&mut self, version: u16) -> bool {
         let is_higher = version > self.min_member_version;
         self.min_member_version = self.min_member_version.max(version);
@@ -190,7 +190,7 @@ impl ArrayPolicy {
             Peer::Member(identity) => {
                 self.check_release(identity.release).is_ok() && self.admits_member_version(version)
             }
-            Peer::Client(_) => true,
+            Peer::Client(_) => self.admits_member_version(version),
         }
     }
 

@@ -74,7 +74,7 @@ pub fn accept_hello(
     Ok((VerifiedSession::new(peer, session), welcome))
 }
 
-/// Refuses a member whose session's `version` is below the minimum of `policy`, whichever side has dialed.
+/// Refuses a peer whose session's `version` is below the minimum of `policy`, whichever side has dialed.
 fn check_version(
     node: &LocalNode,
     policy: &ArrayPolicy,

@@ -217,6 +217,8 @@ pub struct MemberReport {
     pub has_tag_check: bool,
     /// False until an upgrade from release 0.3.0 has raised `min_release`.
     pub supports_majority_seal: bool,
+    /// Its record lacks the failure domain of some slot.
+    pub lacks_domains: bool,
     /// Protocol and transport events since the enclave started. Zero counts are omitted.
     pub counters: BTreeMap<String, u64>,
 }
@@ -248,6 +250,8 @@ impl From<EnclaveStatus> for MemberReport {
             supports_standbys: status.supports_standbys,
             has_tag_check: status.has_tag_check,
             supports_majority_seal: member.supports_majority_seal,
+            lacks_domains: (0..record.slots.len() as u8)
+                .any(|slot| record.domains.get_domain(ramvault_protocol::Slot(slot)).is_none()),
             state: match member.role {
                 Role::Voter if status.is_port_blocked => MemberState::Unreachable,
                 Role::Voter => MemberState::Voter,

@@ -225,6 +225,8 @@ pub struct MemberStates {
     pub is_spare_memory_full: bool,
     /// A hint that every member stores headers, and that one of them has a shard without its header.
     pub has_headerless_sectors: bool,
+    /// Whether a read quorum of voters has acknowledged that each of their shards has its header.
+    pub has_header_quorum: bool,
     pub slot_count: u8,
 }
 

@@ -151,17 +151,9 @@ impl Run {
             self.adversary.stop_faults(&mut self.cluster);
         }
         self.wait_until(|run| find_unsettled_state(&run.cluster));
-        // A probe that began during the faults can lead to a majority seal after `wait_for_recovery` has returned.
-        let mut has_refused_writer = false;
-        self.wait_until(|run| {
-            has_refused_writer = run.has_refused_writer();
-            if has_refused_writer {
-                return None;
-            }
-            run.workload.advance_final_check(&mut run.cluster, Redundancy::Full)
-        });
+        self.wait_until(|run| run.workload.advance_final_check(&mut run.cluster, Redundancy::Full));
         self.wait_until(|run| find_unsettled_state(&run.cluster));
-        !has_refused_writer
+        true
     }
 
     /// Waits until each array rests or is lost. Returns whether the workload's final check can follow.
@@ -171,21 +163,8 @@ impl Run {
         });
         // The volume workload requires every final read to succeed.
         let may_lack_sector = |oracle: &ArrayOracle| oracle.has_exempt_sector() && oracle.has_corruption();
-        // A line without a header could hide any sector. Only its connected signer lets a seal lose it.
-        let cache = self.cluster.get_oracle(self.cluster.get_array_count() - 1);
-        let may_lack_label = !cache.version_5_keys.is_empty() && cache.may_have_lost_any();
-        let may_refuse =
-            scenario.volume.is_some() && (may_lack_label || self.iter_oracles().any(may_lack_sector));
-        !may_refuse && !self.has_refused_writer() && !self.iter_oracles().any(ArrayOracle::may_stay_sealed)
-    }
-
-    /// Returns whether a live writer of protocol version 5 belongs to a recovered home, which refuses its writes.
-    fn has_refused_writer(&self) -> bool {
-        let is_live_writer = |node| self.cluster.is_alive(node) && self.cluster.get_slot(node).is_none();
-        self.iter_oracles().any(|oracle| {
-            oracle.refuses_version_5_writes()
-                && oracle.version_5_keys.iter().map(|&key| NodeId::from_key(key)).any(is_live_writer)
-        })
+        let may_refuse = scenario.volume.is_some() && self.iter_oracles().any(may_lack_sector);
+        !may_refuse && !self.iter_oracles().any(ArrayOracle::is_lost)
     }
 
     /// Runs until `find_pending` names nothing to wait for.
@@ -237,7 +216,7 @@ fn find_unsettled_state(cluster: &Cluster) -> Option<&'static str> {
         Some((PrefillKind::Successor, _)) => !cluster.get_oracle(cluster.get_array(node)).has_exempt_sector(),
         Some((PrefillKind::Standby, _)) => true,
     };
-    let can_recover = |&array: &usize| !cluster.get_oracle(array).may_stay_sealed();
+    let can_recover = |&array: &usize| !cluster.get_oracle(array).is_lost();
     if cluster.iter_nodes().filter(|&node| can_recover(&cluster.get_array(node))).any(is_unsettled) {
         return Some("every successor and every standby with shards has voted or exited");
     }

@@ -125,12 +125,15 @@ impl Scenario {
             writer: draw_writer_config(random, limits),
             version_5_slots: slots.filter(|_| random.draw_bool(version_5_probability)).collect(),
             version_5_writer_probability: if random.draw_bool(0.15) { 0.5 } else { 0.0 },
-            initial_release: FIRST_RELEASE + u32::from(version_5_probability > 0.0),
+            initial_release: FIRST_RELEASE,
             requires_headers: true,
             seed: random.draw_seed(),
             has_domains: false,
             trace: None,
         };
+        // Only record format 5 admits a writer of protocol version 5.
+        let is_upgrade = version_5_probability > 0.0 || cluster.version_5_writer_probability > 0.0;
+        cluster.initial_release += u32::from(is_upgrade);
         // No further draw, so that the other seeds keep their schedules.
         cluster.has_domains = cluster.seed.is_multiple_of(4);
         let has_lost_sector = level == Level::Array && random.draw_bool(0.05);
@@ -196,7 +199,7 @@ impl Scenario {
         }
         fault_weights
             .extend([(Fault::Corrupt, 20), (Fault::RestoreCell, 10)].iter().filter(|_| has_lost_sector));
-        if version_5_probability > 0.0 && random.draw_bool(0.5) {
+        if is_upgrade && random.draw_bool(0.5) {
             // A rolling upgrade finishes only among few other faults.
             fault_weights.push((Fault::RaiseMinRelease, 200));
             (cluster.member.max_refill_rate, step_factor) = (None, 4);

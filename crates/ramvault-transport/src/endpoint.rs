@@ -275,7 +275,7 @@ impl EndpointMut<'_> {
         }
     }
 
-    /// Like `raise_min_release`, for members that lack protocol `version`. Clients are unaffected.
+    /// Like `raise_min_release`, for members and clients that lack protocol `version`.
     pub fn raise_min_member_version(&mut self, now: Timestamp, version: u16) {
         if self.get_admission_mut().policy.raise_min_member_version(version) {
             self.close_refused_routes(now);

@@ -159,7 +159,10 @@ impl LaneMember {
                 if !order.is_signed_by(&self.profile.release_key) {
                     return Err(RequestError::UnsignedOrder { min_release });
                 }
-                member.request_min_release(now, min_release);
+                // The new record format would disconnect a signer of release 0.3.0. The host repeats its request.
+                if endpoint.get_status().version_5_client_count == 0 {
+                    member.request_min_release(now, min_release);
+                }
             }
             MemberRequest::Leave(LeaveCondition::Margin { margin, co_leaving_slots }) => {
                 member.request_leave(now, margin, co_leaving_slots)

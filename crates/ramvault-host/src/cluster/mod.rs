@@ -29,6 +29,7 @@ mod standbys;
 mod targets;
 mod unlisted_hosts;
 mod upgrade;
+mod upgrade_window;
 mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet};

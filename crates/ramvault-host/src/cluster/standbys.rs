@@ -10,6 +10,7 @@ use ramvault_protocol::MemoryPlan;
 
 use super::capacity::{compute_member_bytes, describe_target, has_foreign_slot};
 use super::commit::CONFLICT_MESSAGE;
+use super::upgrade_window::is_standby_gain;
 use super::{Cluster, is_drained, is_reachable};
 use crate::control::{ChangeRequest, Request};
 use crate::placement::{CandidateHost, Planner, StandbyDemand, merge_siblings, place_standbys};
@@ -235,9 +236,15 @@ impl Cluster {
         &self,
         base: &Arc<Layout>,
         mut layout: Layout,
-        new_hosts: Vec<NewStandby>,
+        mut new_hosts: Vec<NewStandby>,
         status: &ClusterStatus,
     ) -> Result<()> {
+        new_hosts.retain(|NewStandby { arrays, host, is_domain_local }| {
+            !arrays.iter().any(|&array| {
+                is_standby_gain(&base.arrays[array].standbys, host, *is_domain_local)
+                    && self.is_domain_frozen(status, array, &status.locate_host(host).domain)
+            })
+        });
         // A group's standby keeps its address. Other free ones are reused, so that a full port range is no obstacle.
         let is_dropped =
             |(array, standby): &(usize, &StandbyLayout)| !layout.arrays[*array].standbys.contains(standby);

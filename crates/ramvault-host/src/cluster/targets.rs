@@ -59,6 +59,8 @@ impl Cluster {
         layout: &Layout,
         status: &ClusterStatus,
     ) -> Result<()> {
+        let newer_status = self.check_domain_gains(base, layout, status)?;
+        let status = newer_status.as_ref().unwrap_or(status);
         for (id, member) in
             layout.iter_members().filter(|(id, member)| member.host != base.get_member(*id).host)
         {
@@ -101,7 +103,9 @@ impl Cluster {
             let is_available = is_reachable(status, &host.name) && !is_drained(status, &host.name);
             // A slot on a standby moves only if it cannot return to its own host.
             let is_own_host = slots.iter().any(|&id| layout.get_member(id).host == host.name);
-            let is_default_target = target_names.is_empty() && !is_retired(status, &host.name);
+            let is_frozen = host.domain != status.locate_host(source).domain
+                && slots.iter().any(|id| self.is_domain_frozen(status, id.array, &host.domain));
+            let is_default_target = target_names.is_empty() && !is_retired(status, &host.name) && !is_frozen;
             host.name != source && !is_own_host && is_available && (is_named || is_default_target)
         };
         let hosts = self.deployment().hosts.iter().filter(is_target);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use super::commit::CONFLICT_MESSAGE;
 use super::replace::{Replacement, check_min_release, is_empty};
@@ -20,6 +20,18 @@ pub struct UpgradeOptions {
     pub timeout: Duration,
 }
 
+/// A member that does not answer hides no signer that matters: record format 6 refuses one that connects later.
+fn check_signer_release<'a>(mut members: impl Iterator<Item = &'a SlotStatus>) -> Result<()> {
+    match members.find(|member| member.report.version_5_client_count > 0) {
+        Some(member) => bail!(
+            "a signer of release 0.3.0 is connected to {}, and an upgraded array refuses it; replace the signer and \
+             its standbys while `ramvault status` shows no shards under repair, and run `ramvault upgrade` again",
+            member.get_id()
+        ),
+        None => Ok(()),
+    }
+}
+
 impl Cluster {
     /// Returns the number of replaced members. Running it again continues an interrupted upgrade.
     pub fn upgrade(&self, build: &Build, options: &UpgradeOptions, progress: Progress) -> Result<usize> {
@@ -34,6 +46,8 @@ impl Cluster {
         );
         build.check_signer(&layout.get_first_array().1.genesis.release_key)?;
         check_min_release(&status, release)?;
+        // Release 0.4.0 let such a signer serve in record format 6, where the new members would refuse it.
+        check_signer_release(status.iter_members().filter(|member| member.report.supports_majority_seal))?;
         for (id, member) in layout.iter_members() {
             let host = self.get_current_host(&layout, id);
             ensure!(is_reachable(&status, &host), "host {host} is unreachable; see `ramvault status`");
@@ -161,6 +175,7 @@ impl Cluster {
                         || lost_arrays.contains(&id.array)),
                 CONFLICT_MESSAGE
             );
+            check_signer_release(status.arrays.iter().filter(is_pending).flat_map(|array| &array.members))?;
             // One proposer per array avoids competing ballots; each attempt asks the next slot.
             let pending = status.arrays.iter().filter(is_pending);
             let proposers: Vec<_> =
@@ -175,7 +190,8 @@ impl Cluster {
             }
             ensure!(
                 start.elapsed() < timeout,
-                "{} arrays did not raise min_release to {release} within {timeout:?}",
+                "{} arrays did not raise min_release to {release} within {timeout:?}; that needs an answer from every \
+                 member, and no connected signer of release 0.3.0",
                 proposers.len()
             );
             let order = build.min_release_order().clone();

@@ -214,6 +214,15 @@ impl Member {
         transmit
     }
 
+    /// Returns the `start` of each `MajorityLevel` that waits in the outbox.
+    #[cfg(feature = "inspection")]
+    pub fn iter_queued_majority_starts(&self) -> impl Iterator<Item = crate::Version> {
+        self.outbox.iter().filter_map(|transmit| match transmit.message.body {
+            Body::MajorityLevel { start, .. } => Some(start),
+            _ => None,
+        })
+    }
+
     fn is_listed(&self) -> bool {
         matches!(self.role, Role::Refilling | Role::Voter)
     }

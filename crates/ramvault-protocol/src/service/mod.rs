@@ -44,10 +44,11 @@ pub struct JoinPolicy {
     pub refill_limit: Option<u32>,
 }
 
-/// The members with which a member may have sessions. Neither field ever falls.
+/// The peers with which a member may have sessions. Neither field ever falls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Admission {
     pub min_release: Release,
+    /// It applies to signers too.
     pub min_member_version: u16,
 }
 

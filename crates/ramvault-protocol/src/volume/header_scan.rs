@@ -10,6 +10,8 @@ use crate::{ReadError, SectorIndex, StoredValue, Timestamp};
 
 /// While callers have open operations, a backfill starts at most one batch in this time.
 const BACKFILL_INTERVAL: Duration = Duration::from_millis(20);
+/// A backfill yields to loads and to a write backlog for at most this time per batch.
+const MAX_BACKFILL_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum ScanPurpose {
@@ -46,9 +48,21 @@ impl<C> VolumeState<C> {
         self.count_unscanned_sectors(ScanPurpose::Restore)
     }
 
-    /// The number of lines and home sectors that have yet to be checked for a missing header.
+    /// The number of lines and home sectors that have yet to be checked for a missing header. It is 0 only once a read
+    /// quorum of each array has reported every header.
     pub fn get_backfill_count(&self) -> u64 {
-        self.count_unscanned_sectors(ScanPurpose::Backfill)
+        let is_unconfirmed = |&array: &usize| {
+            !self.arrays[array].members.has_header_quorum
+                && self.scans.by_array.get(&array).is_none_or(|scan| scan.purpose != ScanPurpose::Backfill)
+        };
+        let count_unconfirmed = |array: usize| match self.arrays[array].members.has_headerless_sectors {
+            // Its scan has ended, or a restore has taken it over.
+            true => 1,
+            false => u64::from(self.layout.get_sector_count(array)),
+        };
+        let unconfirmed_count: u64 =
+            (0..self.arrays.len()).filter(is_unconfirmed).map(count_unconfirmed).sum();
+        unconfirmed_count + self.count_unscanned_sectors(ScanPurpose::Backfill)
     }
 
     /// A scan counts until its last batch has committed.
@@ -119,9 +133,11 @@ impl<C> VolumeState<C> {
                     || self.arrays[last_array].is_refusing
                     || self.is_home_stalled(last_array))
         };
+        let is_overdue =
+            |(_, start): (usize, Timestamp)| start.saturating_add(MAX_BACKFILL_DELAY) <= self.now;
         self.scans.last_backfill.is_none_or(is_due)
-            && self.arrays[array].open_load_count == 0
-            && !self.has_write_backlog()
+            && (self.scans.last_backfill.is_none_or(is_overdue)
+                || (self.arrays[array].open_load_count == 0 && !self.has_write_backlog()))
     }
 
     fn start_scan_batch(&mut self, array: usize) {

@@ -82,6 +82,18 @@ impl ArrayWriter {
         self.find_reachable_voters().len() >= self.geometry.read_quorum()
     }
 
+    /// In format 5, an unknown coverage may be that of a member that drops headers. In format 6 it is only silence.
+    fn needs_backfill(&self) -> bool {
+        let has_coverage = |coverage| self.iter_links().any(|(_, link)| link.header_coverage == coverage);
+        has_coverage(HeaderCoverage::Partial)
+            && (self.record.format >= RecordFormat::V6 || !has_coverage(HeaderCoverage::Unknown))
+    }
+
+    /// A refilling member has every header of the few shards that it has.
+    fn count_complete_voters(&self) -> usize {
+        self.select_slots(|link| link.is_voter && link.header_coverage == HeaderCoverage::Complete).len()
+    }
+
     fn describe_members(&self) -> MemberStates {
         let (config, slot_count) = (&self.config, self.links.len() as u8);
         let reachable = self.find_reachable_slots();
@@ -104,8 +116,8 @@ impl ArrayWriter {
             blank,
             vacant: slots.difference(self.record.get_occupied_slots()).difference(blank),
             late: late.intersection(voters),
-            has_headerless_sectors: self.iter_links().map(|(_, link)| link.header_coverage).min()
-                == Some(HeaderCoverage::Partial),
+            has_headerless_sectors: self.needs_backfill(),
+            has_header_quorum: self.count_complete_voters() >= self.geometry.read_quorum(),
             is_spare_memory_full: self.is_spare_memory_full(),
             slot_count,
         }

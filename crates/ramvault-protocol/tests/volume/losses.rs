@@ -43,6 +43,11 @@ impl Simulation {
         }
     }
 
+    pub fn report_header_quorum(&mut self, signer: usize, array: usize) {
+        let members = MemberStates { has_header_quorum: true, ..MemberStates::default() };
+        self.deliver_event(signer, array, ArrayEvent::Members(members));
+    }
+
     /// Returns the array and the index of the sector's line, or else of its home copy.
     pub fn find_cell(&self, sector: u64) -> (usize, u32) {
         let (cache, location) = (self.layout.cache_array(), self.layout.locate_sector(sector).unwrap());

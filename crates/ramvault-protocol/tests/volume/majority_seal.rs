@@ -234,10 +234,37 @@ fn each_headerless_sector_gets_its_header_once() {
     for _ in 0..2 {
         simulation.run_all_arrays(signer);
         assert_eq!(simulation.get_counters(signer).rewrite_count, cell_count as u64);
+        assert_eq!(simulation.signers[signer].state.get_backfill_count(), 3);
+        (0..=CACHE).for_each(|array| simulation.report_header_quorum(signer, array));
         assert_eq!(simulation.signers[signer].state.get_backfill_count(), 0);
         (0..=CACHE).for_each(|array| simulation.report_headerless_sectors(signer, array));
     }
     assert_eq!(simulation.signers[signer].state.get_resident_count(), simulation.get_used_line_count());
+}
+
+#[test]
+fn an_array_counts_toward_the_backfill_until_a_quorum_reports_every_header() {
+    let mut simulation = Simulation::new(1_024, 2, 16, VolumeConfig::default());
+    let signer = simulation.attach_signer();
+    for (array, expected) in [(CACHE, 1_024), (0, 512), (1, 0)] {
+        simulation.report_header_quorum(signer, array);
+        assert_eq!(simulation.signers[signer].state.get_backfill_count(), expected);
+    }
+}
+
+#[test]
+fn an_open_cold_read_does_not_starve_a_backfill() {
+    let mut simulation = Simulation::new(1_024, 1, 16, VolumeConfig::default());
+    let predecessor = simulation.attach_signer();
+    simulation.commit_writes(predecessor, 0..1_000);
+    let signer = simulation.attach_signer();
+    simulation.report_header_quorum(signer, 1);
+    simulation.arrays[0].headerless_cells.extend(0..1_024);
+    simulation.submit(signer, Operation::Read { sector: 500 });
+    simulation.advance_time(signer, Duration::from_millis(100));
+    simulation.report_headerless_sectors(signer, 0);
+    simulation.submit(signer, Operation::Read { sector: 501 });
+    assert_eq!(simulation.signers[signer].state.get_backfill_count(), 896);
 }
 
 #[test]
@@ -246,6 +273,7 @@ fn a_backfill_starts_one_batch_per_interval_while_a_caller_has_an_open_operation
     simulation.begin_update(signer, 0);
     for expected in [1_024, 896, 768] {
         simulation.run_all_arrays(signer);
+        simulation.report_header_quorum(signer, CACHE);
         assert_eq!(simulation.signers[signer].state.get_backfill_count(), expected);
         simulation.advance_time(signer, Duration::from_millis(20));
         simulation.read(signer, 0);

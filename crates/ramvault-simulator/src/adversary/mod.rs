@@ -244,7 +244,10 @@ impl Adversary {
                         cluster.kill(NodeId::from_key(old.key));
                     }
                 }
-                cluster.request_min_release(member, self.release);
+                // An enclave does not pass the request on while a signer of protocol version 5 is connected.
+                if !cluster.has_version_5_writer() {
+                    cluster.request_min_release(member, self.release);
+                }
             }
             Fault::ConnectionHint => {
                 for writer in

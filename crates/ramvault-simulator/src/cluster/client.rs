@@ -32,9 +32,7 @@ impl Cluster {
     /// Starts a writer with a fresh key. It has not attached yet.
     pub fn start_writer(&mut self, array: usize) -> NodeId {
         let key = NodeId(self.nodes.len()).get_key();
-        if self.random.draw_bool(self.config.version_5_writer_probability)
-            && !self.get_oracle(array).refuses_version_5_writes()
-        {
+        if self.random.draw_bool(self.config.version_5_writer_probability) && !self.has_upgraded_signers {
             self.arrays[array].oracle.version_5_keys.insert(key);
         }
         let setup = WriterSetup {
@@ -53,6 +51,17 @@ impl Cluster {
         let writer = self.start_writer(array);
         self.arrays[array].oracle.version_5_keys.insert(writer.get_key());
         writer
+    }
+
+    /// Makes members in record format 6 store the writes of protocol version 5, as those of release 0.4.0 do.
+    pub fn admit_version_5_writes(&mut self) {
+        self.admits_version_5_writes = true;
+    }
+
+    pub(crate) fn has_version_5_writer(&self) -> bool {
+        let mut writers =
+            self.iter_nodes().filter(|&node| self.is_alive(node) && self.get_slot(node).is_none());
+        writers.any(|node| self.get_oracle(self.get_array(node)).version_5_keys.contains(&node.get_key()))
     }
 
     /// The writer flushes in its next step, so consecutive commands can share an entry.

@@ -124,6 +124,7 @@ impl Cluster {
     /// Passes on a request that the release key has signed.
     pub fn request_min_release(&mut self, id: NodeId, min_release: Release) {
         self.trace(format_args!("{} min_release {min_release}", self.nodes[id.0]));
+        self.has_upgraded_signers = true;
         self.call_member(id, |member, now| member.request_min_release(now, min_release));
     }
 

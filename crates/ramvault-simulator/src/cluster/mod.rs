@@ -51,7 +51,7 @@ pub struct ClusterConfig {
     pub writer: WriterConfig,
     /// The slots whose enclaves have only sessions of protocol version 5, up to `initial_release`.
     pub version_5_slots: SlotSet,
-    /// The probability that a writer has only such sessions.
+    /// The probability that a writer has only such sessions, until the first request for a `min_release`.
     pub version_5_writer_probability: f64,
     /// Above [`FIRST_RELEASE`], records keep format 5 until `min_release` rises, as during an upgrade.
     pub initial_release: u32,
@@ -111,6 +111,9 @@ pub struct Cluster {
     events: VecDeque<(NodeId, ArrayEvent)>,
     last_token: u64,
     has_sessions: bool,
+    admits_version_5_writes: bool,
+    /// Whether `min_release` has been requested. The operator replaces every signer of protocol version 5 before that.
+    has_upgraded_signers: bool,
     /// When a `Prefill` of a dead candidate last arrived. It renews that candidate's hold on `stable`.
     pub(super) stale_prefill_time: Option<Timestamp>,
     random: Random,
@@ -119,7 +122,7 @@ pub struct Cluster {
 impl Cluster {
     /// Starts the initial members of every array.
     pub fn new(mut config: ClusterConfig) -> Self {
-        if !config.version_5_slots.is_empty() {
+        if !config.version_5_slots.is_empty() || config.version_5_writer_probability > 0.0 {
             config.initial_release = config.initial_release.max(FIRST_RELEASE + 1);
         }
         let mut random = Random::new(config.seed);
@@ -136,6 +139,8 @@ impl Cluster {
             events: VecDeque::new(),
             last_token: 0,
             has_sessions: false,
+            admits_version_5_writes: false,
+            has_upgraded_signers: false,
             stale_prefill_time: None,
             random,
             config,
@@ -319,7 +324,10 @@ impl Cluster {
         let has_version_5 =
             [envelope.from, envelope.to].iter().any(|node| version_5_keys.contains(&node.get_key()));
         let envelope = if has_version_5 { envelope.convert_to_version(5) } else { Some(envelope) };
-        let Some(envelope) = envelope else { return };
+        let Some(mut envelope) = envelope else { return };
+        if let Body::Write(write) = &mut envelope.message.body {
+            write.is_version_5 &= !self.admits_version_5_writes;
+        }
         if envelope.get_kind() == MessageKind::Prefill && !self.is_alive(envelope.from) {
             self.stale_prefill_time = Some(self.now);
         }

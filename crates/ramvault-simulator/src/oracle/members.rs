@@ -145,6 +145,8 @@ impl ArrayOracle {
 
     /// Without `may_store_shards`, the memory is scanned only if the member's status has changed.
     pub fn observe_member(&mut self, index: usize, member: &Member, may_store_shards: bool) {
+        // A proposer handles its own `MajorityLevel` before the oracle observes the copies in its outbox.
+        self.majority_start = member.iter_queued_majority_starts().fold(self.majority_start, Version::max);
         let status = member.get_status();
         let get_position = |status: &MemberStatus| {
             (

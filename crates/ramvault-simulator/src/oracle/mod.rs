@@ -333,9 +333,7 @@ impl ArrayOracle {
             }
         }
         if is_reported_lost {
-            // A signer of protocol version 5 knows no majority seal.
-            self.has_reported_loss |= !self.version_5_keys.contains(&writer)
-                || self.get_min_voter_count() == self.geometry.read_quorum();
+            self.has_reported_loss = true;
             self.needs_check = true;
         }
         let history = self.writers.entry(writer).or_default();

@@ -129,19 +129,6 @@ impl ArrayOracle {
         self.iter_voters().count() < self.get_min_voter_count()
     }
 
-    /// Returns whether the array is lost, or its majority seal would have to give up an open line without a header.
-    pub fn may_stay_sealed(&self) -> bool {
-        let has_open_headerless_line = !self.geometry.has_spares()
-            && self.majority_start > self.get_record().start
-            && self.get_record().owner.is_some_and(|owner| self.version_5_keys.contains(&owner.key));
-        self.is_lost() || (has_open_headerless_line && self.lacks_read_quorum())
-    }
-
-    /// Returns whether this is a recovered home.
-    pub fn refuses_version_5_writes(&self) -> bool {
-        self.geometry.has_spares() && self.count_majority_seals() > 0
-    }
-
     pub fn count_majority_seals(&self) -> usize {
         self.records[1..].iter().filter(|record| record.majority_segment == record.segment).count()
     }

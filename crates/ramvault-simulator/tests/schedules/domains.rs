@@ -285,6 +285,28 @@ fn an_array_with_a_voter_of_the_old_release_gets_no_fourth_voter() {
     }
 }
 
+/// The joiner needed no lease while the record listed the domains. Its request arrives while domain 0 has capacity, and
+/// the record that admits the old release fills that domain.
+#[test]
+fn a_pending_join_ends_when_the_record_loses_its_domains() {
+    let mut script = start_upgraded_array();
+    let node = replace_member_by_release(&mut script, 0, 4, FIRST_RELEASE + 1);
+    script.wait_until_role(node, Role::Voter);
+    script.run_for(SETTLING_TIME);
+    let probes = script.drop_messages(match_kind(MessageKind::Probe));
+    let joiners = [(3, 0), (6, 0), (12, 4)].map(|(slot, domain_index)| {
+        replace_member_by_release(&mut script, slot, domain_index, FIRST_RELEASE + u32::from(slot != 12))
+    });
+    joiners[..2].iter().for_each(|&joiner| script.enable_join_leases(joiner));
+    script.run_for(Duration::from_secs(1));
+    script.remove_rule(probes);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(
+        (count_voters(&script, [joiners[0], joiners[1]]), count_voters(&script, [joiners[2]])),
+        (1, 1)
+    );
+}
+
 #[test]
 fn an_enclave_needs_no_lease_if_the_voters_check_it_or_its_host_saw_the_member_exit() {
     let mut script = start_upgraded_array();
@@ -317,43 +339,13 @@ fn an_enclave_without_a_domain_joins_only_while_the_layout_names_its_release() {
     }
 }
 
-/// A daemon of release 0.3.0 grants the leases of its own slots by its own layout (journal/failure-domains.md).
+/// A command of release 0.3.0 has retired the host and filled its domain, and the host's daemon of that release grants
+/// the leases of its former slots. No code of this release has to run (journal/upgrade-window.md).
 #[test]
 #[should_panic(expected = "domain limit")]
 fn a_retired_daemon_of_the_old_release_adds_no_fourth_voter_beside_an_old_voter() {
     let mut script = start_array_with_old_voter();
     let node = replace_member_by_release(&mut script, 3, 0, FIRST_RELEASE);
-    script.enable_join_leases(node);
-    script.renew_join_lease(node, Duration::ZERO);
-    assert_refusal(&mut script, node);
-}
-
-/// The commands that retire the host and fill its domain do not wait for its last lease to expire.
-#[test]
-#[should_panic(expected = "domain limit")]
-fn a_host_that_is_retired_during_its_lease_adds_no_fourth_voter_beside_an_old_voter() {
-    let mut script = start_array_with_old_voter();
-    let node = replace_member(&mut script, 3, 0, None);
-    script.enable_join_leases(node);
-    script.renew_join_lease(node, LEASE_DURATION - Duration::from_secs(3));
-    assert_refusal(&mut script, node);
-}
-
-/// The retired host's voter outlasts its lease, so it is not enough to delay the leases of the next layout.
-#[test]
-#[should_panic(expected = "domain limit")]
-fn a_retired_host_that_joined_during_its_lease_leaves_no_capacity_for_a_later_move() {
-    let mut script = start_array_with_old_voter();
-    let node = replace_member(&mut script, 0, 4, None);
-    script.wait_until_role(node, Role::Voter);
-    script.run_for(SETTLING_TIME);
-    let retired_node = replace_member(&mut script, 0, 0, None);
-    script.enable_join_leases(retired_node);
-    script.renew_join_lease(retired_node, LEASE_DURATION - Duration::from_secs(3));
-    script.wait_until_role(retired_node, Role::Voter);
-    script.run_for(2 * LEASE_DURATION);
-
-    let node = replace_member(&mut script, 3, 0, None);
     script.enable_join_leases(node);
     script.renew_join_lease(node, Duration::ZERO);
     assert_refusal(&mut script, node);

@@ -258,9 +258,35 @@ fn members_of_version_5_count_toward_the_quorum_of_a_header() {
     }
 }
 
+/// A member that has never acknowledged has an unknown coverage.
+#[test]
+fn a_silent_member_does_not_hide_sectors_without_a_header() {
+    let mut script = Script::start();
+    script.admit_version_5_writes();
+    let old_writer = script.start_writer_in_version_5(0);
+    script.submit(old_writer, ArrayCommand::Attach { epoch: None });
+    script.wait_until("the writer attaches", |cluster| cluster.is_attached(old_writer));
+    script.write(old_writer, SECTOR, V2);
+    script.wait_until_stable(old_writer);
+    let silent_member = script.initial_members[12];
+    script.isolate(&[silent_member]);
+    script.writer = script.attach(0);
+    script.run_for(SETTLING_TIME);
+    assert!(has_headerless_sectors(&script) && !get_member_states(&script).has_header_quorum);
+
+    let writer = script.writer;
+    script.write(writer, SECTOR, V2);
+    script.run_for(SETTLING_TIME);
+    assert!(!has_headerless_sectors(&script) && get_member_states(&script).has_header_quorum);
+}
+
 fn has_headerless_sectors(script: &Script) -> bool {
+    get_member_states(script).has_headerless_sectors
+}
+
+fn get_member_states(script: &Script) -> ramvault_protocol::MemberStates {
     let mut reports = script.iter_events(script.writer).filter_map(|event| match event {
-        ArrayEvent::Members(members) => Some(members.has_headerless_sectors),
+        ArrayEvent::Members(members) => Some(*members),
         _ => None,
     });
     reports.next_back().unwrap()

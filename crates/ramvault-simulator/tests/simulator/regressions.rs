@@ -524,14 +524,12 @@ fn the_scan_oracle_expects_a_rewritten_unwritten_sector_to_stay_unwritten() {
     ramvault_simulator::run_seed(4_101_911_014, Default::default());
 }
 
-/// In both seeds, a majority seal of a home is decided after the faults stop, and its signer has protocol version 5.
+/// Each failed with a signer of protocol version 5 in record format 6. `majority_seal::old_signers` has those schedules.
 #[test]
-fn a_late_majority_seal_may_refuse_a_version_5_signer() {
-    for seed in [4_102_013_862, 4_102_704_458] {
-        let coverage = ramvault_simulator::run_seed(seed, Default::default());
-        let counts = Vec::from_iter(coverage.iter());
-        assert!(counts.contains(&("home_majority_seals", 1)), "seed {seed}");
-        assert!(counts.contains(&("recovered_runs", 0)), "seed {seed}");
+fn seeds_with_a_version_5_signer_keep_every_invariant() {
+    for seed in [4_102_013_862, 4_102_704_458, 27_010_160_030] {
+        // A violation panics.
+        ramvault_simulator::run_seed(seed, Default::default());
     }
 }
 
@@ -555,9 +553,17 @@ fn a_committed_forced_write_does_not_block_a_later_level() {
     ramvault_simulator::run_seed(4_106_318_303, Default::default());
 }
 
-/// Open bug: journal/bugs/open-join-lease-findings.md.
+/// `a_pending_join_ends_when_the_record_loses_its_domains` keeps this seed's schedule.
 #[test]
-#[should_panic(expected = "gives slot 4 to the full")]
 fn a_record_without_domains_overfills_no_domain() {
     ramvault_simulator::run_seed(4_117_005_780, Default::default());
+}
+
+/// In both seeds, the oracle inspects a proposer whose `MajorityLevel` is still in its outbox.
+#[test]
+fn the_oracle_sees_a_majority_level_before_it_is_sent() {
+    for seed in [4_120_207_589, 27_010_181_809] {
+        // A violation panics.
+        ramvault_simulator::run_seed(seed, Default::default());
+    }
 }

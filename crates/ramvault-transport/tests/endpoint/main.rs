@@ -301,7 +301,7 @@ fn raising_min_release_disconnects_older_members() {
 }
 
 #[test]
-fn raising_min_member_version_disconnects_older_members_and_no_client() {
+fn raising_min_member_version_refuses_older_members_and_clients() {
     let mut network = Network::start();
     network.kill_node(0);
     let (offered, listener, addresses) =
@@ -326,7 +326,10 @@ fn raising_min_member_version_disconnects_older_members_and_no_client() {
         None,
         addresses,
     );
-    network.wait_until(|network| network.get_node(old_client).get_endpoint().is_connected(Slot(1)));
+    network.wait_until(|network| {
+        let endpoint = network.get_node(old_client).get_endpoint();
+        endpoint.is_connected(Slot(2)) && endpoint.get_last_refusal(Slot(1)) == Some(&expected)
+    });
 }
 
 #[test]

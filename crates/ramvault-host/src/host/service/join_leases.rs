@@ -3,6 +3,7 @@
 //! That is the case only during an upgrade from release 0.3.0 (`journal/failure-domains.md`).
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -17,13 +18,18 @@ use crate::{Layout, SlotId};
 /// Outlasts the publication of a new layout, during which the older one is not confirmed.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Since when each slot's lease has been refused.
 #[derive(Default)]
-pub(super) struct RefusedLeases(Mutex<BTreeMap<SlotId, Instant>>);
+pub(super) struct RefusedLeases {
+    /// Since when each slot's lease has been refused.
+    refusal_times: Mutex<BTreeMap<SlotId, Instant>>,
+    /// Whether the acceptors have confirmed this host's placement since the daemon started. No command of this release
+    /// reuses its capacity afterwards, unless it has the newer layout (`cluster/upgrade_window.rs`).
+    has_confirmation: AtomicBool,
+}
 
 impl RefusedLeases {
     fn set_slots(&self, slots: impl Iterator<Item = SlotId>) {
-        let mut times = self.0.lock();
+        let mut times = self.refusal_times.lock();
         let record_refusal = |id: SlotId| {
             tracing::warn!(array = id.array, slot = id.slot, "no lease to join: the layout is not confirmed");
             Instant::now()
@@ -34,7 +40,7 @@ impl RefusedLeases {
 
     /// Makes a slot that waits for its lease count as down, so that another host's standby starts.
     pub fn mark_activities(&self, mut activities: Vec<SlotActivity>) -> Vec<SlotActivity> {
-        let times = self.0.lock();
+        let times = self.refusal_times.lock();
         for activity in activities.iter_mut().filter(|activity| !activity.stage.is_member()) {
             if times.get(&activity.id).is_some_and(|time| time.elapsed() >= REFUSAL_TIMEOUT) {
                 activity.stage = Stage::Stalled;
@@ -46,15 +52,20 @@ impl RefusedLeases {
 }
 
 impl Service {
-    /// The replacement of a member that this host saw exit is no exception: its record may be outdated, and its lease
-    /// would also cover the member of a later record.
+    /// The replacement of a member that this host saw exit needs only one confirmation per start of the daemon.
     pub fn renew_join_leases(&self) {
         // Read first, so that each lease starts before the check that permits it.
         let mut requests = self.supervisor.list_lease_requests();
-        if let Some(layout) = self.get_layout().filter(|_| !requests.is_empty()) {
+        let has_confirmation = self.refused_leases.has_confirmation.load(Ordering::Relaxed);
+        let needs_confirmation = !has_confirmation && self.supervisor.may_need_leases();
+        if let Some(layout) = self.get_layout().filter(|_| needs_confirmation || !requests.is_empty()) {
             let own_slots = self.list_own_slots(&layout);
             requests.retain(|request| own_slots.contains(&request.id));
-            if self.confirm_own_placement(&layout) {
+            let replacements =
+                requests.extract_if(.., |request| has_confirmation && request.replaces_own_member);
+            replacements.for_each(|request| request.grant_lease());
+            if (needs_confirmation || !requests.is_empty()) && self.confirm_own_placement(&layout) {
+                self.refused_leases.has_confirmation.store(true, Ordering::Relaxed);
                 requests.drain(..).for_each(|request| request.grant_lease());
             }
         }

@@ -16,9 +16,9 @@ use crate::supervisor::dead_members::DeadMembers;
 
 #[derive(Default)]
 pub(super) struct AssignmentPlan {
-    array: Option<Arc<ArrayLayout>>,
+    pub(super) array: Option<Arc<ArrayLayout>>,
     /// See [`Assignment::dead_members`].
-    dead_members: Option<DeadMembers>,
+    pub(super) dead_members: Option<DeadMembers>,
     /// What the member advertises if its enclave listens only at the spare address.
     spare_address: Option<SocketAddr>,
     /// By slot, the addresses that the member has been told.

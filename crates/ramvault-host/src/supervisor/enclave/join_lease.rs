@@ -13,6 +13,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct LeaseRequest {
     pub id: SlotId,
+    /// The enclave has sessions with a read quorum of its record, which lists a member that this host saw exit.
+    pub replaces_own_member: bool,
     challenge: Timestamp,
     member: HostedMember,
 }
@@ -43,13 +45,25 @@ impl HostedMember {
         let is_ready =
             incumbent.and(status.member.prefill).is_none_or(|prefill| prefill.stage >= PrefillStage::Ready);
         let is_due = is_ready && challenge >= member.lease_renewal_time;
+        let exited_keys = member.plan.dead_members.iter().flat_map(|members| &members.exited_keys);
+        let read_quorum = member.plan.array.as_ref().map(|array| array.genesis.geometry.read_quorum());
+        let replaces_own_member = read_quorum.is_some_and(|count| status.peers.connected.len() >= count)
+            && incumbent.is_some_and(|incumbent| exited_keys.into_iter().any(|key| *key == incumbent.key));
         self.enclave.send_status_request(&mut state, self.index);
         drop(state);
-        is_due.then_some(LeaseRequest { id, challenge, member: self })
+        is_due.then_some(LeaseRequest { id, replaces_own_member, challenge, member: self })
     }
 }
 
 impl Supervisor {
+    /// Returns whether the replacement of one of this host's members would need a lease.
+    pub(crate) fn may_need_leases(&self) -> bool {
+        let members = self.shared.monitor.list_members();
+        members.iter().any(|member| {
+            member.read_last_status(|status| !status.member.supports_majority_seal) == Some(true)
+        })
+    }
+
     pub(crate) fn list_lease_requests(&self) -> Vec<LeaseRequest> {
         self.shared.monitor.list_members().into_iter().filter_map(HostedMember::find_lease_request).collect()
     }

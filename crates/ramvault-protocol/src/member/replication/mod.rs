@@ -56,6 +56,11 @@ impl Replication {
         self.writer.last_message_time
     }
 
+    /// Returns the newest entry of this segment that has a line without a header, or 0. Only format 5 tracks it.
+    pub fn get_last_headerless_version(&self) -> Version {
+        self.writer.last_headerless_version
+    }
+
     /// Returns true if the writer is in contact, and has claimed no entry above `frontier` as sent.
     pub fn may_deliver_after(&self, frontier: Version) -> bool {
         self.writer.stamp > 0 && self.writer.sent_through <= frontier

@@ -4,7 +4,7 @@ use crate::member::Member;
 use crate::member::storage::{Origin, Outcome};
 use crate::message::{Ack, Body, Entry, Write};
 use crate::{
-    Cap, Destination, Message, SectorIndex, SectorShards, Segment, ShardBatch, Timestamp, Transmit, Version,
+    Cap, Content, Destination, Message, SectorIndex, SectorShards, ShardBatch, Timestamp, Transmit, Version,
 };
 
 /// What the owner has sent in this segment.
@@ -13,6 +13,7 @@ pub(super) struct WriterLink {
     pub stamp: u64,
     pub sent_through: Version,
     is_version_5: bool,
+    pub last_headerless_version: Version,
     /// One acknowledgment covers a whole batch of inputs.
     pub is_ack_pending: bool,
 }
@@ -24,6 +25,7 @@ impl WriterLink {
             stamp: 0,
             sent_through: Version(0),
             is_version_5: false,
+            last_headerless_version: Version(0),
             is_ack_pending: false,
         }
     }
@@ -53,11 +55,9 @@ impl Member {
         self.raise_stable(write.stable);
     }
 
-    /// A signer of version 5 does not notice that a majority seal of a home has lost its open write-backs. On the next
-    /// acknowledgment it would release their lines.
+    /// A signer of version 5 writes no headers, and does not notice what a majority seal has lost.
     fn refuses_writes(&self) -> bool {
-        let is_recovered_home = self.geometry.has_spares() && self.record.majority_segment > Segment(0);
-        self.is_sealed() || (self.replication.writer.is_version_5 && is_recovered_home)
+        self.is_sealed() || (self.replication.writer.is_version_5 && self.supports_majority_seal())
     }
 
     fn store_entry(&mut self, Entry { version, shards }: &Entry) {
@@ -92,6 +92,12 @@ impl Member {
 
     /// Stores an entry from the writer or from catch-up, and applies it if it has committed.
     pub(in crate::member) fn store_logged_entry(&mut self, version: Version, shards: &ShardBatch) {
+        let lacks_header =
+            |write: SectorShards<'_>| write.header.is_none() && write.content != Content::Empty;
+        if self.admits_headerless_lines() && shards.iter(self.geometry).any(lacks_header) {
+            let last_version = &mut self.replication.writer.last_headerless_version;
+            *last_version = version.max(*last_version);
+        }
         self.storage.store_provisional(version, shards);
         self.raise_commit(self.sequence.commit());
     }

@@ -53,6 +53,25 @@ impl Member {
         self.choose_record_format(self.record.min_release) >= RecordFormat::V6
     }
 
+    /// Whether this is a cache array that protocol version 5 may write.
+    pub(in crate::member) fn admits_headerless_lines(&self) -> bool {
+        self.record.format == RecordFormat::V5
+            && !self.geometry.has_spares()
+            && !self.supports_majority_seal()
+    }
+
+    /// Whether a member may lack a line without a header. In format 6, a majority seal could then lose that line, which
+    /// could hide any sector. A line that every member has decodes from any majority.
+    pub(super) fn has_unstable_headerless_line(&self) -> bool {
+        self.admits_headerless_lines()
+            && self.sequence.stable() < self.record.start.max(self.replication.get_last_headerless_version())
+    }
+
+    /// Whether this member has not seen every entry through the next record's `start`.
+    pub(super) fn may_miss_headerless_line(&self, start: Version) -> bool {
+        self.admits_headerless_lines() && self.sequence.frontier() < start
+    }
+
     /// Returns the slots whose members a majority seal may remove. With spares it loses every sector at rest, so
     /// only an operator may decide that.
     fn list_removable_slots(&self) -> SlotSet {
@@ -67,6 +86,7 @@ impl Member {
 
     /// A lost line without a header could hide any sector, so no signer attaches until the owner has overwritten it.
     /// An owner of version 5 would also acknowledge an open one. Otherwise the seal waits for the missing members.
+    /// Only members of release 0.4.0 commit such a line in format 6.
     pub(in crate::member) fn may_lose_headerless_write(&self, version: Version) -> bool {
         self.geometry.has_spares()
             || version <= self.record.start

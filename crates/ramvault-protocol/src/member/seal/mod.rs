@@ -41,6 +41,10 @@ impl Seal {
     /// Call it for each `new` record, also if that does not list this member.
     pub fn install(&mut self, old: &Record, new: &Record) {
         self.tag_check.iter_mut().for_each(|check| check.install(old, new));
+        // A joiner needs no lease while the record lists the domains, and an empty list has capacity for every joiner.
+        if new.domains != old.domains && new.domains == crate::SlotDomains::default() {
+            self.reasons.clear_joins();
+        }
     }
 
     /// Returns the request that waits for catch-up to reach its `start`.

@@ -64,6 +64,10 @@ impl Reasons {
         self.joins.contains_key(&slot)
     }
 
+    pub fn clear_joins(&mut self) {
+        self.joins.clear();
+    }
+
     pub fn needs_margin(&self) -> bool {
         self.leave.is_some() || self.joins.values().any(|join| join.required_count > 0)
     }
@@ -176,11 +180,15 @@ impl Member {
     }
 
     /// Asks for a record with `min_release`. The caller has checked the release key's signature.
-    /// The request is ignored while a member of the current record runs an older release.
+    /// The request is ignored while a member of the current record runs an older release, or lacks a line without a
+    /// header.
     pub fn request_min_release(&mut self, now: Timestamp, min_release: Release) {
         self.now = now;
         let is_satisfied = self.record.iter_members().all(|(_, member)| member.release >= min_release);
-        if is_satisfied && min_release > self.seal.reasons.min_release.unwrap_or(self.record.min_release) {
+        if is_satisfied
+            && !self.has_unstable_headerless_line()
+            && min_release > self.seal.reasons.min_release.unwrap_or(self.record.min_release)
+        {
             self.seal.reasons.min_release = Some(min_release);
             self.add_request();
         }
@@ -330,6 +338,9 @@ impl Member {
         }
         let is_satisfied =
             |release: &Release| record.iter_members().all(|(_, member)| member.release >= *release);
+        if self.has_unstable_headerless_line() || self.may_miss_headerless_line(start) {
+            self.seal.reasons.min_release = None;
+        }
         record.min_release = self.seal.reasons.min_release.filter(is_satisfied).unwrap_or(record.min_release);
         record.format = self.choose_record_format(record.min_release);
         self.update_domains(&mut record, probe);

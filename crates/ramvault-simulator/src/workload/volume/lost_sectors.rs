@@ -45,17 +45,7 @@ impl VolumeWorkload {
                 // Protocol version 5 drops the headers, without which no copy is provably current.
                 || (!oracle.version_5_keys.is_empty() && oracle.iter_undecodable_plaintexts().any(|value| sectors.contains(&parse_header(value).0)))
         };
-        (0..cluster.get_array_count()).any(has_lost_value) || self.may_refuse_attach(cluster, index)
-    }
-
-    /// A signer of protocol version 5 names a line's sector only by its label, which is lost with its body. That line
-    /// could hide any sector, so the attach fails, and with it every call.
-    fn may_refuse_attach(&self, cluster: &Cluster, index: usize) -> bool {
-        let (signer, cache) = (&self.signers[index], self.layout.array_count() - 1);
-        let oracle = cluster.get_oracle(cache);
-        signer.epoch.is_none()
-            && oracle.version_5_keys.contains(&signer.writers[cache].get_key())
-            && oracle.iter_undecodable_plaintexts().next().is_some()
+        (0..cluster.get_array_count()).any(has_lost_value)
     }
 
     /// Makes the final check overwrite the lost `sector` with the balance of its last write, and read it again.

@@ -1,4 +1,6 @@
-//! A signer of protocol version 5 writes no headers, and does not notice a majority seal.
+//! A signer of protocol version 5 writes no headers, and does not notice a majority seal. So record format 6 refuses it.
+
+use ramvault_protocol::RecordFormat;
 
 use super::*;
 
@@ -8,6 +10,12 @@ fn attach_old_writer(script: &mut Script) -> NodeId {
     script.submit(writer, ArrayCommand::Attach { epoch: None });
     script.wait_until("the writer attaches", |cluster| cluster.is_attached(writer));
     writer
+}
+
+/// Like `attach_old_writer`, in an array whose members of release 0.4.0 still store its writes.
+fn attach_admitted_old_writer(script: &mut Script) -> NodeId {
+    script.admit_version_5_writes();
+    attach_old_writer(script)
 }
 
 fn is_acknowledged(cluster: &Cluster, writer: NodeId, token: u64) -> bool {
@@ -30,7 +38,7 @@ fn commit_without_three_members(script: &mut Script, writer: NodeId) {
 #[test]
 fn no_seal_gives_up_a_line_that_nobody_can_name() {
     let mut script = start_cache_array();
-    let (writer, initial_members) = (attach_old_writer(&mut script), script.initial_members.clone());
+    let (writer, initial_members) = (attach_admitted_old_writer(&mut script), script.initial_members.clone());
     commit_without_three_members(&mut script, writer);
     script.kill(writer);
     initial_members.iter().for_each(|&member| script.set_owner_connected(member, false));
@@ -45,7 +53,7 @@ fn no_seal_gives_up_a_line_that_nobody_can_name() {
 #[test]
 fn a_committed_line_without_a_header_is_left_to_its_connected_signer() {
     let mut script = start_cache_array();
-    let writer = attach_old_writer(&mut script);
+    let writer = attach_admitted_old_writer(&mut script);
     commit_without_three_members(&mut script, writer);
     restart_members(&mut script, 0..6);
     script.wait_until("the seal ends", has_majority_sealed);
@@ -59,7 +67,7 @@ fn a_committed_line_without_a_header_is_left_to_its_connected_signer() {
 #[test]
 fn an_old_signer_acknowledges_no_line_without_its_body() {
     let mut script = start_cache_array();
-    let (writer, initial_members) = (attach_old_writer(&mut script), script.initial_members.clone());
+    let (writer, initial_members) = (attach_admitted_old_writer(&mut script), script.initial_members.clone());
     script.restrict_writer(writer, &initial_members[3..10]);
     let outage = script.isolate(&initial_members[..4]);
     let token = script.begin_write(writer, SECTOR, V2);
@@ -77,7 +85,7 @@ fn an_old_signer_acknowledges_no_line_without_its_body() {
 #[test]
 fn an_old_signer_continues_after_a_seal_that_lost_no_line() {
     let mut script = start_cache_array();
-    let writer = attach_old_writer(&mut script);
+    let writer = attach_admitted_old_writer(&mut script);
     script.write(writer, SECTOR, V3);
     script.wait_until_stable(writer);
     restart_members(&mut script, 0..6);
@@ -86,21 +94,61 @@ fn an_old_signer_continues_after_a_seal_that_lost_no_line() {
     check_recovery(script, Written(V2));
 }
 
-/// The acknowledgment of a write-back would release the line, which is the only copy.
 #[test]
-fn a_recovered_home_acknowledges_no_write_of_an_old_signer() {
-    let mut script = Script::start();
+fn format_6_stores_no_write_of_an_old_signer() {
+    for mut script in [Script::start(), start_cache_array()] {
+        let writer = attach_old_writer(&mut script);
+        let token = script.begin_write(writer, SECTOR, V2);
+        script.run_for(SETTLING_TIME);
+        assert!(!is_acknowledged(&script, writer, token));
+        script.kill(writer);
+        let writer = script.attach(0);
+        assert_eq!(script.read(writer, SECTOR), Written(V1));
+    }
+}
+
+/// Four losses would leave 6 shards of a line that no header names.
+#[test]
+fn min_release_waits_until_every_member_has_each_line_without_a_header() {
+    for has_later_segment in [false, true] {
+        let mut script = Script::start_with(|config| {
+            (config.geometry, config.initial_release) = (Geometry::new(7, 6, 32).unwrap(), FIRST_RELEASE + 1)
+        });
+        let (writer, initial_members) = (attach_old_writer(&mut script), script.initial_members.clone());
+        commit_without_three_members(&mut script, writer);
+        let outage = script.isolate(&initial_members[10..]);
+        script.kill(writer);
+        if has_later_segment {
+            script.attach(0);
+        }
+        script.request_min_release(initial_members[0], FIRST_RELEASE + 1);
+        script.run_for(SETTLING_TIME);
+        assert_eq!(script.get_record(0).format, RecordFormat::V5, "has_later_segment {has_later_segment}");
+
+        script.remove_rule(outage);
+        script.wait_until_at_rest();
+        script.request_min_release(initial_members[0], FIRST_RELEASE + 1);
+        script.wait_until("the format rises", |cluster| cluster.get_record(0).format == RecordFormat::V6);
+        restart_members(&mut script, 0..6);
+        check_recovery(script, Written(V2));
+    }
+}
+
+/// The write commits between the request and its seal.
+#[test]
+fn a_pending_min_release_ends_with_a_new_line_without_a_header() {
+    let mut script = Script::start_with(|config| {
+        (config.geometry, config.initial_release) = (Geometry::new(7, 6, 32).unwrap(), FIRST_RELEASE + 1)
+    });
     let (writer, initial_members) = (attach_old_writer(&mut script), script.initial_members.clone());
-    let restriction = script.restrict_writer(writer, &initial_members[6..9]);
-    let token = script.begin_write(writer, SECTOR, V2);
-    script.run_for(Duration::from_millis(5));
-    restart_members(&mut script, 0..6);
-    script.order_recovery(0, &initial_members[..6]);
-    script.wait_until("the seal ends", has_majority_sealed);
-    script.remove_rule(restriction);
-    wait_until_recovered(&mut script);
+    script.wait_until_at_rest();
+    let probes = script.drop_messages(match_kind(MessageKind::Probe));
+    script.request_min_release(initial_members[0], FIRST_RELEASE + 1);
+    commit_without_three_members(&mut script, writer);
+    script.isolate(&initial_members[10..]);
+    script.remove_rule(probes);
     script.run_for(SETTLING_TIME);
-    assert!(script.is_committed(writer, token), "the seal has rolled the write back");
-    assert!(!is_acknowledged(&script, writer, token));
-    check_recovery_with(script, |_| Corrupt);
+    let segment = script.get_record(0).segment;
+    script.run_for(SETTLING_TIME);
+    assert_eq!((script.get_record(0).format, script.get_record(0).segment), (RecordFormat::V5, segment));
 }

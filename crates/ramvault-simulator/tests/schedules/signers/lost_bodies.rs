@@ -224,6 +224,7 @@ fn a_restore_passes_a_lost_body_while_a_further_member_is_dead() {
 #[test]
 fn a_standby_repeats_its_label_check_after_a_majority_seal() {
     let (mut cluster, config) = (start_cluster(), VolumeConfig::default());
+    cluster.admit_version_5_writes();
     let mut owner =
         Signer::begin_attach_with(&mut cluster, config.clone(), Cluster::start_writer_in_version_5);
     owner.update_counter(&mut cluster, 1);
