@@ -26,7 +26,7 @@ restore_home_in_place() {
   kill_members "$new" '.arrays[0].members[:4][].pid'
   wait_until query_status '.arrays[0].state == "recoverable"'
   "$new" recover --all --yes
-  wait_until "$new" status
+  wait_until query_status 'all(.arrays[].members[]; .state == "voter")'
   "$new" restore backups --identity identity
   copy_volume "$new" restored.img
   cmp upgraded.img restored.img
