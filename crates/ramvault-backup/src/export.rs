@@ -73,6 +73,25 @@ pub fn export_snapshot(
     )
 }
 
+/// Like [`export_backup`], for a snapshot of a [`ramvault::SalvageVolume`].
+///
+/// The directory's backups may have newer values than the snapshot, which a full backup would hide. So it writes only an
+/// increment if there are any, and fails if it cannot continue their chain.
+pub fn export_salvage(
+    snapshot: Snapshot,
+    key: &ManifestSigningKey,
+    options: &BackupOptions,
+    report_progress: impl Fn(u64),
+) -> Result<Backup, BackupError> {
+    let mut catalog = Catalog::open(&options.directory, key.get_verifying_key())?;
+    let has_backups = !catalog.list_names().is_empty();
+    let chain = has_backups.then(|| load_continuable_chain(&mut catalog, options)).transpose()?;
+    Export::start_next(snapshot, key, &mut catalog, chain.as_ref(), options)?.write_backup(|sector_count| {
+        report_progress(sector_count);
+        Ok(())
+    })
+}
+
 /// Returns the chain, unless it is damaged or has other recipients. Every recipient must be able to read a whole chain.
 pub(crate) fn load_continuable_chain(
     catalog: &mut Catalog,

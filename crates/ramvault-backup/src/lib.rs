@@ -48,7 +48,7 @@ mod writer;
 pub use backup_loop::BackupLoop;
 pub use catalog::{Backup, Catalog, Chain};
 pub use error::{BackupError, Defect};
-pub use export::{export_backup, export_snapshot};
+pub use export::{export_backup, export_salvage, export_snapshot};
 pub use fallback::Fallback;
 pub use keys::{Identities, Recipients};
 pub use manifest::{BackupName, Coverage, Digest, Manifest, PartSummary, sign_manifest_body};

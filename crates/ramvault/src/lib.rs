@@ -49,6 +49,7 @@ mod options;
 mod overload;
 mod restore;
 mod retired_volume;
+mod salvage;
 mod sector;
 mod snapshot;
 #[cfg(feature = "testing")]
@@ -94,6 +95,7 @@ pub use restore::{
     BackupItems, RestoreSpec, migrate_with_backup, replace_target_with_backup, restore_volume,
 };
 pub use retired_volume::RetiredVolume;
+pub use salvage::SalvageVolume;
 pub use sector::{BatchWrite, Sector, SectorState};
 pub use snapshot::{Scan, ScanItem, ScanValue, Snapshot};
 pub use tuning::Tuning;

@@ -4,8 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use indicatif::{HumanBytes, HumanCount};
-use ramvault::{Options, RetiredVolume, block_on};
-use ramvault_backup::{BackupOptions, Recipients, SectorCounts, export_backup, export_snapshot};
+use ramvault::{Options, RetiredVolume, SalvageVolume, block_on};
+use ramvault_backup::{
+    BackupOptions, Recipients, SectorCounts, export_backup, export_salvage, export_snapshot,
+};
 
 use crate::arguments::AttachArguments;
 use crate::progress::create_logging_reporter;
@@ -31,6 +33,11 @@ pub struct Arguments {
     /// write to the successor
     #[arg(long)]
     retired: bool,
+
+    /// Export what still decodes after the loss of the cache array, or of a line that blocks every attach. Any sector
+    /// may be outdated. Give it the directory of the volume's backups, whose newer values it keeps
+    #[arg(long, conflicts_with_all = ["full", "retired"])]
+    salvage: bool,
 
     #[command(flatten)]
     attach: AttachArguments,
@@ -58,6 +65,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let snapshot = block_on(volume.snapshot()).map_err(Into::into);
         let key = credential.get_manifest_key();
         let result = snapshot.and_then(|snapshot| export_snapshot(snapshot, &key, &options, report_count));
+        block_on(volume.close()).ok();
+        result
+    } else if arguments.salvage {
+        arguments.attach.check_signer(&cluster)?;
+        let volume =
+            block_on(SalvageVolume::attach(&credential, &cluster.get_addresses(), create_bulk_options()));
+        let volume = volume
+            .context("cannot attach; --salvage needs a home, and a cache array that answers or is lost")?;
+        let snapshot = block_on(volume.snapshot()).map_err(Into::into);
+        let key = credential.get_manifest_key();
+        let result = snapshot.and_then(|snapshot| export_salvage(snapshot, &key, &options, report_count));
         block_on(volume.close()).ok();
         result
     } else {

@@ -3,6 +3,7 @@
 mod migrated_volumes;
 mod power_loss;
 mod replacement;
+mod salvage;
 mod several_volumes;
 mod signer;
 

@@ -21,6 +21,8 @@ pub(super) struct LabelProgress {
     /// The lines that the scan has given up on, and that have no read yet.
     unknown_lines: VecDeque<SectorIndex>,
     open_read_count: u32,
+    /// Set by `VolumeState::for_salvage`.
+    pub is_salvage: bool,
 }
 
 impl LabelProgress {
@@ -31,6 +33,7 @@ impl LabelProgress {
             found_lines: Vec::new(),
             unknown_lines: VecDeque::new(),
             open_read_count: 0,
+            is_salvage: false,
         }
     }
 }
@@ -66,10 +69,12 @@ impl<C> VolumeState<C> {
         if matches!(result, Err(ReadError::Unavailable(cause)) if !cause.is_lost()) {
             return self.read_label(line);
         }
-        // An unreadable label could hide the newest value of any sector, so it is never skipped.
-        let stored = result.map_err(|error| self.convert_read_error(cache, line, error));
-        if let Err(error) = stored.and_then(|stored| self.add_line(line, stored)) {
-            return self.fail_volume(error);
+        // An unreadable label could hide the newest value of any sector, so only a salvage skips it.
+        if !(self.attach.labels.is_salvage && matches!(result, Err(ReadError::Corrupt))) {
+            let stored = result.map_err(|error| self.convert_read_error(cache, line, error));
+            if let Err(error) = stored.and_then(|stored| self.add_line(line, stored)) {
+                return self.fail_volume(error);
+            }
         }
         self.attach.labels.open_read_count -= 1;
         self.continue_labels(1);

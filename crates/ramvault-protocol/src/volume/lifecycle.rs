@@ -80,6 +80,28 @@ impl<C> VolumeState<C> {
         state
     }
 
+    /// Like [`Self::with_condition`], but it skips each line whose label is lost, and the whole cache array if `condition`
+    /// omits that. So any sector may read as an older value, and the caller must treat every one as unverified.
+    pub fn for_salvage(
+        layout: VolumeLayout,
+        config: VolumeConfig,
+        condition: AttachCondition,
+        now: Timestamp,
+    ) -> Self {
+        let mut state = Self::with_condition(layout, config, condition, now);
+        state.attach.labels.is_salvage = true;
+        if state.is_cache_skipped() {
+            // The cache array counts as empty. Its writer gets no command, and so reports nothing.
+            state.attach.labels.unread_line_count = 0;
+            state.arrays[state.layout.cache_array()].is_attached = true;
+        }
+        state
+    }
+
+    pub(super) fn is_cache_skipped(&self) -> bool {
+        self.attach.labels.is_salvage && self.get_first_array() != self.layout.cache_array()
+    }
+
     /// The read cache must be empty.
     pub(super) fn apply_config(&mut self, config: VolumeConfig) {
         self.sectors.set_retention(&self.layout, &config);

@@ -110,7 +110,14 @@ impl<C> VolumeState<C> {
         }
         self.is_confirmation_requested = false;
         self.counters.confirmation_count += 1;
-        state.record_read_start(self.now);
-        Some((cache, ArrayCommand::Confirm { token: state.confirmations.issue_token() }))
+        let token = state.confirmations.issue_token();
+        if self.is_cache_skipped() {
+            // A salvage claims no freshness.
+            self.arrays[cache].confirmations.advance_to(token, &mut self.scheduler);
+            self.run_woken_operations();
+            return self.commands.pop_front();
+        }
+        self.arrays[cache].record_read_start(self.now);
+        Some((cache, ArrayCommand::Confirm { token }))
     }
 }

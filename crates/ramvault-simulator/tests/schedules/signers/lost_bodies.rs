@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ramvault_codec::{Geometry, SecretBytes};
-use ramvault_protocol::Version;
 use ramvault_protocol::volume::{
-    Corruption, LostSector, Operation, Outcome, SectorWrite, VolumeConfig, VolumeError, VolumeVersion,
+    AttachCondition, Corruption, LostSector, Operation, Outcome, SectorWrite, VolumeConfig, VolumeError,
+    VolumeState, VolumeVersion,
 };
+use ramvault_protocol::{Lifecycle, Timestamp, Version};
 use ramvault_simulator::{Cluster, ClusterConfig, MessageKind};
 
 use crate::old_sessions::deliver_held_in_version;
@@ -15,6 +16,7 @@ use crate::script::{SECTOR, SETTLING_TIME, carries_entry, match_kind};
 use crate::scripted_signer::{CACHE_ARRAY, Signer, create_volume_config};
 
 const HOME: usize = 0;
+const INTACT_SECTOR: u64 = SECTOR as u64 + 1;
 
 fn start_cluster() -> Cluster {
     let cache_geometry = Some(Geometry::new(7, 6, 64).unwrap());
@@ -253,4 +255,59 @@ fn a_standby_repeats_its_label_check_after_a_majority_seal() {
     assert_eq!(owner.read_counter(&mut cluster).1, 2);
     owner.update_counter(&mut cluster, 3);
     assert_eq!(standby.read_counter(&mut cluster).1, 3);
+}
+
+/// Members of release 0.4.0 stored the line of a signer of protocol version 5, and that signer has crashed.
+fn lose_headerless_line(cluster: &mut Cluster) {
+    cluster.admit_version_5_writes();
+    let mut owner =
+        Signer::begin_attach_with(cluster, VolumeConfig::default(), Cluster::start_writer_in_version_5);
+    let body = Some(std::sync::Arc::new(SecretBytes::zeroed(owner.volume.get_layout().body_bytes()).into()));
+    run_signer(cluster, &mut owner);
+    owner.submit(Operation::Write(SectorWrite { sector: INTACT_SECTOR, body, expected_version: None }));
+    run_signer(cluster, &mut owner);
+    let members = cluster.get_members(CACHE_ARRAY);
+    let late_members = members[10..].to_vec();
+    cluster.drop_messages(move |envelope| {
+        late_members.contains(&envelope.to) && carries_entry(envelope, Version(2))
+    });
+    let isolation = cluster.isolate(&members[10..]);
+    owner.update_counter(cluster, 1);
+    run_signer(cluster, &mut owner);
+    restart_members(cluster, CACHE_ARRAY, 0..6);
+    cluster.remove_rule(isolation);
+    run_signer(cluster, &mut owner);
+    crash_signer(cluster, &owner);
+    cluster
+        .get_members(CACHE_ARRAY)
+        .into_iter()
+        .for_each(|member| cluster.set_owner_connected(member, false));
+    assert!(
+        cluster.get_record(CACHE_ARRAY).majority_segment.0 > 0,
+        "the cache array has had no majority seal"
+    );
+}
+
+/// No survivor knows the line's sector, so no sector is provably current (journal/upgrade-window.md).
+#[test]
+#[should_panic(expected = "progress: the signer did not attach")]
+fn a_signer_attaches_after_release_4_has_lost_a_line_without_a_header() {
+    let mut cluster = start_cluster();
+    lose_headerless_line(&mut cluster);
+    Signer::attach(&mut cluster);
+}
+
+#[test]
+fn a_salvage_reads_the_other_lines_beside_a_lost_line_without_a_header() {
+    let mut cluster = start_cluster();
+    lose_headerless_line(&mut cluster);
+    let mut signer = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    let condition = AttachCondition { epoch: 2, lifecycles: vec![Some(Lifecycle::Active); 2] };
+    let layout = signer.volume.get_layout().clone();
+    signer.volume = VolumeState::for_salvage(layout, VolumeConfig::default(), condition, Timestamp::ZERO);
+    run_signer(&mut cluster, &mut signer);
+    let read = signer.submit(Operation::Read { sector: INTACT_SECTOR });
+    let result = signer.wait_for_result(&mut cluster, read, SETTLING_TIME);
+    assert!(matches!(&result, Some(Ok(Outcome::Read(value))) if value.version.epoch == 1), "{result:?}");
+    assert_eq!(signer.read_counter(&mut cluster), (VolumeVersion::UNWRITTEN, 0));
 }

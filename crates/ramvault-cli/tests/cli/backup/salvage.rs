@@ -1,0 +1,60 @@
+//! `export --salvage` after the loss of the cache array.
+
+use std::process::Output;
+
+use ramvault::{Error, block_on};
+use ramvault_host::ArrayState;
+
+use super::{BackupStore, assert_sectors, create_body, get_directory, write_sectors};
+use crate::support::{LITERAL, Signal, TestCluster, assert_refusal, assert_success, send_signal};
+
+const SECTOR_COUNT: u64 = 200;
+const CACHE_ARRAY: usize = 2;
+
+fn run_salvage(cluster: &TestCluster, recipient_store: &BackupStore, store: &BackupStore) -> Output {
+    let (recipient, output) = (recipient_store.get_path("identity.pub"), store.get_path("backups"));
+    cluster.run(&["export", "--salvage", "--recipient", &recipient, "--output", &output])
+}
+
+#[test]
+fn a_salvage_keeps_the_newer_of_each_home_copy_and_its_backup() {
+    let source = TestCluster::start_with(&["--arrays=2", "--sectors=200", LITERAL]);
+    let (store, empty_store) = (BackupStore::create(), BackupStore::create());
+    write_sectors(&source, 0..SECTOR_COUNT, 1);
+    // Only a line and the backup have this value.
+    let volume = source.attach();
+    volume.write(0, &create_body(0, 2)).wait().unwrap();
+    block_on(volume.close()).unwrap();
+    assert_success(store.run_export(&source));
+    // Only the homes have these.
+    write_sectors(&source, 100..SECTOR_COUNT, 3);
+    source.kill_members(&[0, 1, 2, 3, 4, 5, 6].map(|slot| (CACHE_ARRAY, slot)));
+    source.wait_for_status(|status| status.arrays[CACHE_ARRAY].state == ArrayState::Lost);
+
+    assert_refusal(run_salvage(&source, &empty_store, &store), "other recipients");
+    for (store, expected_generation) in [(&store, 2), (&empty_store, 1)] {
+        assert_success(run_salvage(&source, store, store));
+        let target = TestCluster::start_with(&["--sectors=200", "--restore-from", get_directory(&source)]);
+        let arguments = ["--dir", get_directory(&source), "--to", get_directory(&target), "--yes"];
+        assert_eq!(store.restore(&arguments)["unverified_count"], SECTOR_COUNT);
+        let volume = target.attach();
+        assert_eq!(volume.read(0).wait(), Err(Error::Unverified { sector: 0 }));
+        assert_eq!(block_on(volume.accept_sectors(0..SECTOR_COUNT)), Ok(SECTOR_COUNT));
+        assert_sectors(&volume, 0..1, expected_generation);
+        assert_sectors(&volume, 1..100, 1);
+        assert_sectors(&volume, 100..SECTOR_COUNT, 3);
+    }
+}
+
+/// Its backup would omit the lines for good, and its attach would fence a signer that the members cannot report.
+#[test]
+fn a_salvage_skips_no_cache_array_that_is_only_silent() {
+    let cluster = TestCluster::start_with(&["--arrays=2", "--sectors=200", LITERAL]);
+    let store = BackupStore::create();
+    let pids = [0, 1, 2, 3, 4, 5, 6].map(|slot| cluster.get_pid(CACHE_ARRAY, slot));
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    let output = run_salvage(&cluster, &store, &store);
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    assert_refusal(output, "a cache array that answers or is lost");
+    assert_eq!(store.list_backups().len(), 0);
+}
