@@ -34,8 +34,9 @@ restore_home_in_place() {
 
 restore_released_backups() {
   create_directory "$new" restored
-  "$new" up --restore-from volume.pub --arrays 1 --sectors "$SECTOR_COUNT" --enclave initial-enclave
-  "$new" restore released-backups --identity identity --volume-key volume.pub --to "$RAMVAULT_DIR" --yes
+  sign_enclave "$new" restored-enclave 2
+  "$new" up --restore-from volume.pub --arrays 1 --sectors "$SECTOR_COUNT" --enclave restored-enclave
+  "$new" restore released-backups --identity identity --volume-key volume.pub --min-release 2 --to "$RAMVAULT_DIR" --yes
   "$new" list-unverified >unverified.txt
   "$new" accept --list unverified.txt
   copy_volume "$new" restored.img
