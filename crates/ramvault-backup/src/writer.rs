@@ -85,7 +85,9 @@ impl BackupWriter {
         Self { catalog, manifest, key, recipients, thread_count: 1, part_bytes: PART_BYTES }
     }
 
-    /// Writes `records`, at most one per sector, then the manifest, and publishes the backup. An error leaves nothing.
+    /// Writes `records`, then the manifest, and publishes the backup. An error leaves nothing.
+    ///
+    /// A sector has one record, except that its last committed state may follow a lost or missing one.
     pub fn write_backup<R: AsRecord + Send>(
         mut self,
         records: impl Iterator<Item = Result<R, BackupError>>,

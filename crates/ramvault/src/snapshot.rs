@@ -78,6 +78,8 @@ impl Volume {
     ///
     /// That home's sectors can be [`Missing`](volume::ScanValue::Missing) although their versions stay below this
     /// snapshot's. So pass them to the next [`scan_changes`](Snapshot::scan_changes): `list_changed_sectors` omits them.
+    ///
+    /// A sector that is missing or lost because a write of it is open can come a second time, with its last committed value.
     pub async fn snapshot_partial(&self) -> Result<Snapshot, Error> {
         self.start_snapshot(SnapshotCommand::StartPartial).await
     }

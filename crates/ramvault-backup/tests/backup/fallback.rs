@@ -203,3 +203,18 @@ fn a_withheld_earlier_backup_of_format_1_fails_the_read() {
         assert!(error.to_string().contains(&format!("{name} is missing")), "{error}");
     }
 }
+
+#[test]
+fn the_committed_value_that_follows_a_missing_record_is_the_sectors_state() {
+    let store = Store::new();
+    store.write_backup(Position::NewChain, 10, &[create_write(1, 1)]);
+    add_increment(&store, 20, &[MISSING, create_write(1, 14)]);
+    assert_eq!(store.read_state().unwrap(), create_state(&[create_write(1, 14)]));
+    add_full(&store, 30, &[MISSING, create_write(1, 23)]);
+    add_full(&store, 40, &[MISSING]);
+    delete_old_backups(&store, 1).unwrap();
+    assert_eq!(store.read_state().unwrap(), create_state(&[create_write(1, 23)]));
+    // The open write may still commit below this version, so the next increment must read the sector again.
+    let full = store.open_catalog().load_backup(store.open_catalog().list_names()[0]).unwrap();
+    assert!(full.manifest.unread_sectors.contains(1));
+}

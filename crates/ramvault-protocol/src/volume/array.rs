@@ -15,8 +15,8 @@ use crate::{ArrayCommand, ArrayProbe, Cap, Lifecycle, MemberStates, Timestamp, U
 pub(super) enum WriteKind {
     /// A caller's write to a line.
     Line(SectorValue),
-    /// A caller's write to a home.
-    Direct,
+    /// A caller's write to a home, and the value that it has replaced in memory.
+    Direct(Option<SectorValue>),
     WriteBack(VolumeVersion),
     /// A value that is sent again under its version.
     Rewrite,
@@ -109,10 +109,12 @@ impl ArrayState {
         self.open_writes.iter().map(|write| write.entry)
     }
 
-    /// Returns the entry and the token of each uncommitted direct write, in order.
-    pub fn iter_direct_writes(&self) -> impl Iterator<Item = (EntryKey, u64)> {
-        let writes = self.open_writes.iter().filter(|write| matches!(write.kind, WriteKind::Direct));
-        writes.map(|write| (write.entry, write.token))
+    /// Returns the entry, the token and the replaced value of each uncommitted direct write, in order.
+    pub fn iter_direct_writes(&self) -> impl Iterator<Item = (EntryKey, u64, Option<&SectorValue>)> {
+        self.open_writes.iter().filter_map(|write| match &write.kind {
+            WriteKind::Direct(previous) => Some((write.entry, write.token, previous.as_ref())),
+            _ => None,
+        })
     }
 
     /// Keeps the commits of the open write-backs from releasing their lines, and returns their entries and versions.
@@ -207,7 +209,8 @@ impl<C> VolumeState<C> {
         while let Some(write) = self.arrays[array].open_writes.pop_front_if(|write| write.token <= token) {
             match write.kind {
                 WriteKind::Line(value) => self.handle_line_commit(write.entry, value),
-                WriteKind::Direct | WriteKind::Rewrite => {}
+                WriteKind::Direct(previous) => self.sectors.release_value(previous),
+                WriteKind::Rewrite => {}
                 WriteKind::WriteBack(version) => {
                     self.close_write_back(array);
                     self.release_line(write.entry, version, &mut releases);

@@ -83,11 +83,16 @@ impl<C> VolumeState<C> {
 
     /// Makes `value` the sector's newest, and resumes the operations that wait for its load.
     pub(super) fn set_value(&mut self, key: EntryKey, value: SectorValue) {
-        let previous = self.sectors.replace_value(key, Some(value));
+        let previous = self.swap_value(key, value);
+        self.sectors.release_value(previous);
+    }
+
+    /// Like `set_value`, but leaves the release of the previous value to the caller.
+    pub(super) fn swap_value(&mut self, key: EntryKey, value: SectorValue) -> Option<SectorValue> {
         for id in mem::take(&mut self.sectors[key].load_waiters) {
             self.scheduler.wake(id);
         }
-        self.sectors.release_value(previous);
+        self.sectors.replace_value(key, Some(value))
     }
 
     pub(super) fn handle_load_result(

@@ -31,6 +31,7 @@ pub enum SnapshotCommand {
     Start,
     /// Like `Start`, but a home that is reported unavailable delays nothing, and its sectors can be `Missing`. Their
     /// versions may be below the snapshot's, so the caller must pass them to its next `SelectChanges`.
+    /// A sector with an open write can have a second item, with its last committed value.
     StartPartial,
     /// Restricts the scan to the sectors whose version is at least `since`, and `extra_sectors`. It must precede the
     /// first `ReadBatch`. Completes with `Outcome::Unchanged`.
@@ -276,10 +277,17 @@ impl<C> VolumeState<C> {
             // A lost home commits nothing more. On any other, the write can still commit below the snapshot's version.
             if state.is_refusing && (self.snapshots.open[index].is_partial || self.is_lost(home)) {
                 let value = if self.is_lost(home) { ScanValue::Lost(None) } else { ScanValue::Missing };
-                missing_entries.extend(state.iter_direct_writes().map(|(key, _)| (key, value.clone())));
+                missing_entries.extend(
+                    state
+                        .iter_direct_writes()
+                        .map(|(key, _, previous)| (key, value.clone(), previous.cloned())),
+                );
             } else {
                 writes.extend(
-                    state.iter_direct_writes().last().map(|(_, token)| WritePosition { array: home, token }),
+                    state
+                        .iter_direct_writes()
+                        .last()
+                        .map(|(_, token, _)| WritePosition { array: home, token }),
                 );
             }
         }
@@ -288,8 +296,14 @@ impl<C> VolumeState<C> {
         let snapshot = &mut self.snapshots.open[index];
         (snapshot.version, snapshot.phase) =
             (self.next_version, Phase::Confirming { writes, confirmation_token });
-        for (key, value) in missing_entries {
-            snapshot.add_item(self.sectors[key].sector, self.sectors[key].location, value);
+        for (key, value, previous) in missing_entries {
+            let (sector, location) = (self.sectors[key].sector, self.sectors[key].location);
+            // Only a sector's first open write has replaced a committed value.
+            let committed = previous.filter(|_| snapshot.is_partial && snapshot.is_pending(location));
+            snapshot.add_item(sector, location, value);
+            if let Some(value @ ScanValue::Stored(_)) = committed.map(ScanValue::from) {
+                snapshot.items.push_back(ScanItem { sector: sector.into(), value });
+            }
         }
     }
 

@@ -99,14 +99,18 @@ impl<C> VolumeState<C> {
                 self.counters.cache_write_count += 1;
             } else {
                 writes.push((self.sectors[key].location.index, Some(plaintext)));
-                self.add_open_write(array, key, WriteKind::Direct);
                 self.corrupt_sectors.remove(SectorIndex(self.sectors[key].sector));
                 self.counters.direct_write_count += 1;
             }
             self.record_change(key);
             self.keep_old_value(key);
             self.sectors[key].last_write = position;
-            self.set_value(key, value);
+            let previous = self.swap_value(key, value);
+            match is_cached {
+                true => self.sectors.release_value(previous),
+                // If the home fails now, a backup still needs the last committed value.
+                false => self.add_open_write(array, key, WriteKind::Direct(previous)),
+            }
         }
         self.send_writes(array, writes);
 

@@ -171,6 +171,25 @@ fn an_open_write_to_an_unavailable_home_is_missing_and_delays_no_partial_snapsho
     assert_eq!((batch[0].sector, &batch[0].value), (sector, &ScanValue::Missing));
 }
 
+/// No backup may have that value yet, and the open write may never commit.
+#[test]
+fn a_partial_snapshot_has_the_committed_value_beneath_open_writes() {
+    let mut simulation = create_simulation(WriteRouting::AlwaysDirect);
+    let (signer, sector) = (simulation.attach_signer(), simulation.find_sectors(0)[0]);
+    simulation.write(signer, sector);
+    simulation.run_all_arrays(signer);
+    let committed = ScanValue::Stored(simulation.checker.get_current_value(sector).clone());
+    (0..2).for_each(|_| _ = simulation.write(signer, sector));
+    simulation.run_confirmations(signer);
+    simulation.deliver_event(signer, 0, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    simulation.submit_command(signer, 0, SnapshotCommand::StartPartial);
+    simulation.run_confirmations(signer);
+    let read = simulation.submit_command(signer, 0, SnapshotCommand::ReadBatch);
+    let Some(Ok(Outcome::ScanBatch(Some(batch)))) = simulation.get_result(read) else { panic!("no batch") };
+    let values = batch.iter().filter(|item| item.sector == sector).map(|item| &item.value);
+    assert_eq!(Vec::from_iter(values), [&ScanValue::Missing, &committed]);
+}
+
 /// `Missing` would promise a later backup a value.
 #[test]
 fn an_open_write_to_a_lost_home_is_lost_in_a_snapshot() {

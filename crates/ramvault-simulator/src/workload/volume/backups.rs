@@ -18,7 +18,8 @@ use super::{Redundancy, VolumeWorkload};
 use crate::Cluster;
 use crate::random::Random;
 
-/// A sweep also counts `lost_items` and `restored_copies`. It has only a few of each, so scripted tests require them.
+/// A sweep also counts `lost_items`, `earlier_items` and `restored_copies`. It has only a few of each, so scripted tests
+/// require them.
 pub(super) const COVERAGE_NAMES: [&str; 6] = [
     "full_scans",
     "incremental_scans",
@@ -45,6 +46,8 @@ struct Scan {
     since: Option<VolumeVersion>,
     floors: Floors,
     items: BTreeMap<u64, ScanValue>,
+    /// The second items of a partial scan: the committed values beneath open writes.
+    earlier_items: BTreeMap<u64, ScanValue>,
     has_open_call: bool,
     is_complete: bool,
 }
@@ -299,7 +302,14 @@ impl VolumeWorkload {
             ScanValue::Missing => self.coverage.add("missing_items", 1),
             ScanValue::Erased => self.coverage.add("erased_items", 1),
         }
-        let previous = self.backups.scans[id as usize].items.insert(sector, value);
+        let scan = &mut self.backups.scans[id as usize];
+        let is_second = is_partial(id)
+            && matches!(scan.items.get(&sector), Some(ScanValue::Missing | ScanValue::Lost(None)));
+        if is_second {
+            self.coverage.add("earlier_items", 1);
+        }
+        let previous =
+            if is_second { &mut scan.earlier_items } else { &mut scan.items }.insert(sector, value);
         assert_eq!(previous, None, "snapshot: a scan returned sector {sector} twice");
     }
 
@@ -352,6 +362,20 @@ impl VolumeWorkload {
         let values = self.backups.list_committed_values(cluster);
         for (id, scan) in (0..).zip(&self.backups.scans) {
             let (Some(version), Some(since)) = (scan.version, scan.since) else { continue };
+            for (&sector, item) in &scan.earlier_items {
+                let is_correct = match item {
+                    ScanValue::Stored(value) => {
+                        (scan.floors[sector as usize]..version).contains(&value.version)
+                            && value
+                                == values.get(&(sector, value.version)).unwrap_or(&SectorValue::UNWRITTEN)
+                    }
+                    item => *item == ScanValue::Erased,
+                };
+                assert!(
+                    is_correct,
+                    "snapshot: the scan of {version} has {item:?} beneath an open write of sector {sector}"
+                );
+            }
             for sector in 0..self.layout.capacity() {
                 let last_write =
                     values.range((sector, VolumeVersion::UNWRITTEN)..(sector, version)).next_back();
