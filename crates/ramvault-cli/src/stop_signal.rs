@@ -11,7 +11,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// A close on a healthy volume is not reported. A signal that is repeated within this time forces nothing.
 const WARNING_DELAY: Duration = Duration::from_secs(1);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 /// Standard error may be a full pipe.
 const PRINT_TIMEOUT: Duration = Duration::from_millis(100);
 /// It exceeds the wait of `close_log`.

@@ -2,10 +2,6 @@
 //! decides whether a whole volume fits.
 
 use std::io;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use ramvault_memory::{
     disable_core_dumps, get_allocation_limit_bytes, get_lock_limit_bytes, is_swap_enabled, lock_all_pages,
@@ -18,8 +14,6 @@ use crate::{Address, Addresses, Error};
 const ALLOW_SWAP_VARIABLE: &str = "RAMVAULT_ALLOW_SWAP";
 /// A body with its allocation and its table slots.
 const RESIDENT_SECTOR_BYTES: u64 = 4_400;
-/// Ten signers together load about 1 GB in this time.
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// A smaller volume takes no more than the lines and the read cache may.
 const MIN_WATCHED_BYTES: u64 = 512 << 20;
 /// Memory is short once less than 1 / this of the volume's size is available.
@@ -67,27 +61,14 @@ pub(crate) fn count_fitting_sectors(addresses: &Addresses) -> u64 {
     available_bytes / (RESIDENT_SECTOR_BYTES * factor)
 }
 
-/// Sets `is_short` if the memory that a volume was expected to fit is running out, as when several signers share it.
-/// The thread ends then, or with the last reference to `is_short`.
-pub(crate) fn watch_available_memory(sector_count: u64, is_short: &Arc<AtomicBool>) -> io::Result<()> {
-    let (volume_bytes, is_short) = (sector_count * RESIDENT_SECTOR_BYTES, Arc::downgrade(is_short));
-    if volume_bytes >= MIN_WATCHED_BYTES {
-        let reserve_bytes = (volume_bytes / RESERVE_DIVISOR).max(MIN_WATCHED_BYTES / 2);
-        let run_thread = move || wait_for_shortage(reserve_bytes, &is_short, read_available_bytes);
-        std::thread::Builder::new().name("ramvault-memory".into()).spawn(run_thread)?;
+/// Returns the available memory below which a volume of `sector_count` is freed, as when several signers share it.
+pub(crate) fn get_reserve_bytes(sector_count: u64) -> u64 {
+    let volume_bytes = sector_count * RESIDENT_SECTOR_BYTES;
+    if volume_bytes < MIN_WATCHED_BYTES {
+        0
+    } else {
+        (volume_bytes / RESERVE_DIVISOR).max(MIN_WATCHED_BYTES / 2)
     }
-    Ok(())
-}
-
-fn wait_for_shortage(
-    reserve_bytes: u64,
-    is_short: &Weak<AtomicBool>,
-    mut read_bytes: impl FnMut() -> Option<u64>,
-) {
-    while is_short.strong_count() > 0 && read_bytes().is_none_or(|bytes| bytes >= reserve_bytes) {
-        std::thread::sleep(WATCH_INTERVAL);
-    }
-    is_short.upgrade().inspect(|is_short| is_short.store(true, Relaxed));
 }
 
 /// A cluster from `ramvault up` is a test, whose credential is on this machine's disk anyway.
@@ -95,17 +76,4 @@ fn is_local_cluster(addresses: &Addresses) -> bool {
     let is_loopback =
         |address: &Address| matches!(address, Address::Tcp(address) if address.ip().is_loopback());
     addresses.iter_arrays().flatten().all(is_loopback)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn memory_is_short_only_below_the_reserve() {
-        let (is_short, mut readings) =
-            (Arc::new(AtomicBool::new(false)), [Some(10), None, Some(9)].into_iter());
-        wait_for_shortage(10, &Arc::downgrade(&is_short), || readings.next().unwrap());
-        assert!(is_short.load(Relaxed) && readings.len() == 0);
-    }
 }

@@ -162,7 +162,9 @@ pub(crate) struct Attachment(pub Volume);
 impl Volumes<'_> {
     /// The process may exit next, and the members must first get the detach notices.
     pub fn close_attachments(&self) {
-        self.drivers.take().iter().for_each(|driver| _ = block_on(driver.start_close()));
+        // A migration's signer has acknowledged no write.
+        let options = crate::driver::CloseOptions { deadline: None, should_drop_only_copy: true };
+        self.drivers.take().iter().for_each(|driver| _ = block_on(driver.start_close_with_options(options)));
     }
 
     fn get_volume(&self, side: Side) -> (&Credential, &Addresses) {

@@ -61,7 +61,7 @@ pub struct Options {
     pub sender_thread_count: usize,
     /// Whether a write goes to the cache array or to its home.
     pub write_routing: WriteRouting,
-    /// Sets [`keep_volume_in_memory`](Self::keep_volume_in_memory) if the volume takes at most half of the available
+    /// Sets [`keep_volume_in_memory`](Self::keep_volume_in_memory) once the volume takes at most half of the available
     /// memory, and `read_cache_sectors` has its default. If memory then runs out, the signer frees the volume and
     /// uses the read cache. It is on. Turn it off in a program that makes only a few calls.
     ///
@@ -154,10 +154,7 @@ impl Options {
         count_fitting_sectors: impl FnOnce() -> u64,
     ) -> VolumeConfig {
         let defaults = VolumeConfig::default();
-        // A program that sizes the read cache has chosen how much memory the volume takes.
-        let may_keep_volume =
-            self.keep_volume_if_it_fits && self.read_cache_sectors == defaults.read_cache_sectors;
-        let fitting_count = if may_keep_volume { count_fitting_sectors() } else { 0 };
+        let fitting_count = if self.may_keep_volume() { count_fitting_sectors() } else { 0 };
         let does_volume_fit = fitting_count >= sector_count;
         // The cache of a volume that fits is used only once memory is short.
         let scaled_cache_sectors = match does_volume_fit {
@@ -177,6 +174,11 @@ impl Options {
             keep_volume_in_memory: self.keep_volume_in_memory || does_volume_fit,
             ..defaults
         }
+    }
+
+    /// A program that sizes the read cache has chosen how much memory the volume takes.
+    pub(crate) fn may_keep_volume(&self) -> bool {
+        self.keep_volume_if_it_fits && self.read_cache_sectors == VolumeConfig::default().read_cache_sectors
     }
 
     pub(crate) fn get_polling_sender_count(&self) -> usize {

@@ -54,11 +54,34 @@ pub struct Updated<T> {
 /// Holds what the function returned until the volume has proven its input.
 pub(crate) struct HeldResult<T, E>(oneshot::Receiver<std::thread::Result<Result<T, E>>>);
 
+/// A caller's destructor runs on the volume's threads if its call is refused or cancelled, and must not end them.
+fn contain_panic(action: impl FnOnce()) {
+    // The payload's destructor could panic too.
+    std::mem::forget(catch_unwind(AssertUnwindSafe(action)));
+}
+
+/// Contains a panic in the drop of a function that has not run.
+struct DropGuard<F>(Option<F>);
+
+impl<F> DropGuard<F> {
+    fn take_value(&mut self) -> F {
+        self.0.take().expect("the function runs once")
+    }
+}
+
+impl<F> Drop for DropGuard<F> {
+    fn drop(&mut self) {
+        contain_panic(|| drop(self.0.take()));
+    }
+}
+
 pub(crate) fn wrap_function<T: Send + 'static, E: Send + 'static>(
     change: impl FnOnce(&mut [SectorUpdate]) -> Result<T, E> + Send + 'static,
 ) -> (UpdateFunction, HeldResult<T, E>) {
     let (sender, receiver) = oneshot::channel();
+    let mut guard = DropGuard(Some(change));
     let function = move |values: Vec<SectorValue>| {
+        let change = guard.take_value();
         let call_id = NEXT_CALL_ID.fetch_add(1, Ordering::Relaxed);
         let create_update = |(index, value)| SectorUpdate {
             call_id,
@@ -77,7 +100,8 @@ pub(crate) fn wrap_function<T: Send + 'static, E: Send + 'static>(
             result
         }));
         let is_accepted = matches!(result, Ok(Ok(_)));
-        drop(sender.send(result));
+        // If the future is gone, this drops the result.
+        contain_panic(|| drop(sender.send(result)));
         updates.sort_unstable_by_key(|update| update.index);
         let get_decision =
             |update: SectorUpdate| if is_accepted { update.decision } else { Ok(UpdateDecision::Keep) };

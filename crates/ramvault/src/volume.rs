@@ -111,7 +111,7 @@ impl Volume {
     /// or network fails is noticed once the members' sessions time out. It never fences a writer that keeps its sessions,
     /// also not a hung one. Of several standbys one attaches, and the others keep waiting.
     ///
-    /// It waits through outages, and fails if the cache array is lost, or does not answer within
+    /// It waits through outages, also if one interrupts its attach, and for a connected migration into the volume. It fails if the cache array is lost, or does not answer within
     /// [`Options::attach_timeout`] at the start. Dropping the future ends the wait.
     ///
     /// ```
@@ -132,7 +132,18 @@ impl Volume {
         addresses: &Addresses,
         options: Options,
     ) -> Result<Self, Error> {
-        Self::attach_with_state(credential, addresses, &options, VolumeState::new_standby).await
+        let mut has_requested_attach = false;
+        loop {
+            match Self::attach_with_state(credential, addresses, &options, VolumeState::new_standby).await {
+                Err(error @ (Error::OutcomeUnknown { .. } | Error::Fenced { .. }))
+                    if error.is_retryable() || error.is_fenced() =>
+                {
+                    has_requested_attach = true
+                }
+                Err(error) if error.is_retryable() && has_requested_attach => {}
+                result => return result,
+            }
+        }
     }
 
     pub(crate) async fn attach_with_state(

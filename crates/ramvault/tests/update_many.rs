@@ -134,3 +134,25 @@ fn a_function_that_reorders_its_sectors_changes_those_that_it_has_seen() {
     block_on(volume.update_many(&[1, 2, 3], charge_largest_and_discard_smallest)).unwrap().unwrap();
     assert_eq!([1, 2, 3].map(|sector| get_balance(&volume.read(sector).wait().unwrap())), [20, 29, 0]);
 }
+
+#[test]
+fn a_destructor_that_panics_on_the_volume_thread_ends_only_its_update() {
+    struct PanickingValue;
+    impl Drop for PanickingValue {
+        fn drop(&mut self) {
+            panic!("a destructor of the caller");
+        }
+    }
+    let cluster = TestVolume::start(4);
+    let volume = cluster.attach();
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    // The function returns only after its future is gone.
+    drop(
+        volume.update_many(&[0], move |_| receiver.recv().map_or(Ok::<_, ()>(PanickingValue), |()| Err(()))),
+    );
+    drop(sender);
+    let value = PanickingValue;
+    let refused = volume.update_many(&[4], move |_| Err::<(), _>(std::mem::ManuallyDrop::new(value)));
+    assert!(matches!(block_on(refused), Err(Error::InvalidArgument(_))));
+    volume.write(0, b"the volume serves").wait().unwrap();
+}

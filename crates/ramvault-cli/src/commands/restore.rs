@@ -218,7 +218,7 @@ fn restore_in_place(arguments: &Arguments, reader: &BackupReader) -> Result<Outc
     })?;
     let result = offer_sectors(&volume, reader);
     // A failed close changes no result.
-    block_on(volume.close()).ok();
+    crate::arguments::close_command_volume(&volume).ok();
     result
 }
 

@@ -11,7 +11,9 @@ use ramvault_host::ArrayState;
 use serde_json::json;
 
 use crate::example_signer::process::create_signer_command;
-use crate::support::{Signal, TIMEOUT, TestCluster, assert_success, send_signal, wait_until};
+use crate::support::{
+    Signal, TIMEOUT, TestCluster, assert_success, get_ramvault_path, send_signal, wait_until,
+};
 
 const HOME: usize = 0;
 const CACHE: usize = 1;
@@ -251,6 +253,31 @@ fn a_signer_migrates_a_lost_home_from_its_memory() {
         (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
     volume.migrate_to(&OnlineMigrationSpec::new(&credential, &addresses)).unwrap();
     assert_no_sector_is_lost(&target.attach());
+}
+
+#[test]
+fn a_hung_backup_disk_does_not_keep_serve_attached() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let [identity, recipient, backups] =
+        ["identity", "identity.pub", "backups"].map(|name| cluster.directory().join(name));
+    assert_success(Command::new(get_ramvault_path()).arg("backup-key").arg(identity).output().unwrap());
+    let mut command = cluster.command("serve");
+    command.arg("--socket").arg(get_socket_path(&cluster)).arg("--backup-seconds=3600");
+    let mut server =
+        Server::spawn(command.arg("--backup-recipient").arg(recipient).arg("--backup-dir").arg(&backups));
+    let find_first_backup = || {
+        let entries = std::fs::read_dir(&backups).ok()?.flatten();
+        entries.map(|entry| entry.path().join("0000000001-full")).find(|path| path.exists())
+    };
+    wait_until("the first backup exists", || find_first_backup().is_some());
+    // Opening this manifest blocks, like any access to a hung disk.
+    let directory = find_first_backup().unwrap().with_file_name("0000000002-incremental");
+    std::fs::create_dir(&directory).unwrap();
+    assert_success(Command::new("mkfifo").arg(directory.join("manifest")).output().unwrap());
+    server.terminate();
+    server.wait_for_line("the last backup failed: it did not finish");
+    assert_eq!(server.wait_for_exit(), Some(1));
+    cluster.wait_for_status(|status| status.can_rule_out_signer());
 }
 
 #[test]

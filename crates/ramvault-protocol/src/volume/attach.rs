@@ -202,7 +202,9 @@ impl<C> VolumeState<C> {
 
     /// A request for ownership cannot be withdrawn. After any other error, the predecessor could not serve anyway.
     fn convert_attach_error(&self, error: VolumeError) -> VolumeError {
-        let has_predecessor = self.attach.requested_epoch.is_some_and(|epoch| epoch > 1);
+        // This error also tells a standby's caller that the first contact succeeded.
+        let has_predecessor =
+            self.attach.requested_epoch.is_some_and(|epoch| epoch > 1 || self.attach.standby.is_some());
         let claims_no_effect = match &error {
             VolumeError::Unavailable(cause) => !cause.is_lost(),
             VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }) => {

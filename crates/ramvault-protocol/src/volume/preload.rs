@@ -86,6 +86,20 @@ impl<C> VolumeState<C> {
         (self.preload.lines.len() + open_count) as u64 + self.preload.unrequested_count
     }
 
+    /// Whether the volume is attached, and no migration's attach has yet to activate it.
+    pub fn is_serving_callers(&self) -> bool {
+        matches!(self.status, VolumeStatus::Serving { .. }) && self.serving_config.is_none()
+    }
+
+    /// Turns `keep_volume_in_memory` on, if `is_serving_callers`.
+    pub fn start_keeping_volume(&mut self) {
+        self.preload.is_stopping = false;
+        if self.is_serving_callers() && !self.config.keep_volume_in_memory {
+            self.apply_config(VolumeConfig { keep_volume_in_memory: true, ..self.config.clone() });
+            self.continue_preload();
+        }
+    }
+
     /// Turns `keep_volume_in_memory` off and frees that memory, as soon as it has the only copy of no sector.
     pub fn stop_keeping_volume(&mut self) {
         if self.config.keep_volume_in_memory && !matches!(self.status, VolumeStatus::Failed(_)) {

@@ -245,7 +245,8 @@ impl<C> VolumeState<C> {
             && self.attach.first_array.is_none()
             && self.attach.purpose != Purpose::Survey;
         // A request for ownership could arrive just after the activation of this array, and before that of the homes.
-        if is_probing && self.is_importing(cache) {
+        // A standby waits for a connected importer, whose cutover retires the source before it activates this volume.
+        if is_probing && self.is_importing(cache) && !self.is_awaiting_owner_exit() {
             self.commands.push_back((cache, ArrayCommand::CheckLifecycle));
         }
         if !is_probing || self.find_unreachable_array().is_some() {

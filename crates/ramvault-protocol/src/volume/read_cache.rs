@@ -30,6 +30,10 @@ impl ReadCache {
         Self { capacity, max_second_chances, probation: VecDeque::new(), protected: VecDeque::new() }
     }
 
+    pub fn into_keys(self) -> impl Iterator<Item = EntryKey> {
+        self.probation.into_iter().chain(self.protected)
+    }
+
     /// Returns the entry that a scan evicts after `distance` others.
     pub fn peek_candidate(&self, distance: usize) -> Option<EntryKey> {
         self.probation.get(distance).copied()

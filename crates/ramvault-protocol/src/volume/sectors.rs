@@ -132,7 +132,7 @@ impl SectorTable {
         }
     }
 
-    /// A previous read cache must be empty. Resident values are forgotten: call `continue_wipe` until `is_wiped`.
+    /// A previous read cache releases its entries. Resident values are forgotten: call `continue_wipe` until `is_wiped`.
     pub fn set_retention(&mut self, layout: &VolumeLayout, config: &VolumeConfig) {
         let retention = match config.keep_volume_in_memory {
             true => Retention::All(ResidentValues::new(layout)),
@@ -141,8 +141,12 @@ impl SectorTable {
             }
         };
         self.resident_body_counts = vec![0; layout.home_count()];
-        if let Retention::All(values) = std::mem::replace(&mut self.retention, retention) {
-            self.unwiped_values = values;
+        match std::mem::replace(&mut self.retention, retention) {
+            Retention::All(values) => self.unwiped_values = values,
+            Retention::Cache(cache) => cache.into_keys().for_each(|key| {
+                self[key].residency = Residency::Absent;
+                self.unpin(key);
+            }),
         }
     }
 

@@ -237,3 +237,18 @@ fn a_committed_value_in_memory_stays_readable_after_its_home_is_lost() {
     assert!(matches!(simulation.get_result(uncommitted), Some(Err(VolumeError::Unavailable(_)))));
     assert!(matches!(simulation.get_result(committed), Some(Ok(_))));
 }
+
+#[test]
+fn a_signer_that_starts_to_keep_the_volume_loads_it_and_restores_every_sector() {
+    let (mut simulation, _) = start_filled_signer(false);
+    let signer = simulation.attach_signer();
+    simulation.commit_writes(signer, 0..8);
+    simulation.write(signer, 8);
+    simulation.signers[signer].state.start_keeping_volume();
+    simulation.drain_outputs(signer);
+    simulation.run_all_arrays(signer);
+    (0..CACHE).for_each(|home| simulation.lose_all_bodies(signer, home));
+    assert_eq!(get_only_copy_count(&simulation, signer), 64);
+    simulation.run_all_arrays(signer);
+    assert_eq!(simulation.verify_successor().1, []);
+}

@@ -173,3 +173,20 @@ fn a_standby_that_never_reaches_the_cache_array_fails() {
     let status = simulation.signers[standby].state.get_status();
     assert!(matches!(status, VolumeStatus::Failed(VolumeError::Unavailable(_))), "{status:?}");
 }
+
+#[test]
+fn a_standby_asks_for_the_refusal_of_an_importing_volume_only_once_the_importer_is_gone() {
+    let lifecycle = Lifecycle::Importing { source: VolumeId(ArrayId([1; 32])) };
+    for is_owner_absent in [false, true] {
+        let mut simulation = create_simulation(WriteRouting::Automatic);
+        let standby = start_standby(&mut simulation);
+        let probe =
+            ArrayProbe { epoch: 1, is_reachable: true, is_owner_absent, lifecycle, ..ArrayProbe::default() };
+        simulation.deliver_event(standby, CACHE, ArrayEvent::Probed(probe));
+        simulation.advance_time(standby, 10 * SECOND);
+        let connection = &simulation.signers[standby].connections[CACHE];
+        let mut commands = connection.ordered_commands.iter().chain(&connection.unordered_commands);
+        assert_eq!(commands.any(|command| matches!(command, ArrayCommand::CheckLifecycle)), is_owner_absent);
+        assert_eq!(simulation.signers[standby].state.get_status(), &VolumeStatus::Attaching);
+    }
+}

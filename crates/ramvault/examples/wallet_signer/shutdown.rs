@@ -11,7 +11,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 const WARNING_DELAY: Duration = Duration::from_secs(1);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 /// Lets a request that is already queued start, so that its caller is told to retry.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 

@@ -28,12 +28,26 @@ pub(crate) struct UpdateInputSender {
 }
 
 pub(super) enum Input {
-    Call { call: Call, submit_time: Timestamp, deadline: Option<Timestamp> },
-    FinishUpdate { id: OperationId, decision: UpdateDecision, sender: OutcomeSender, submit_time: Timestamp },
+    Call {
+        call: Call,
+        submit_time: Timestamp,
+        deadline: Option<Timestamp>,
+    },
+    FinishUpdate {
+        id: OperationId,
+        decision: UpdateDecision,
+        sender: OutcomeSender,
+        submit_time: Timestamp,
+    },
     CancelUpdate(OperationId),
-    WaitFenced { timeout: Duration, sender: oneshot::Sender<Error> },
+    WaitFenced {
+        timeout: Duration,
+        sender: oneshot::Sender<Error>,
+    },
     Close(CloseOptions, oneshot::Sender<()>),
     OffersFinished,
+    /// Whether the whole volume should stay in memory.
+    KeepVolume(bool),
     Migration(MigrationInput),
 }
 

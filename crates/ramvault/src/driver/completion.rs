@@ -94,8 +94,8 @@ impl Owner {
             self.driver.admitted_count.fetch_add(open_count.wrapping_sub(self.admitted_count), SeqCst);
             self.admitted_count = open_count;
         }
-        if self.driver.is_memory_short.load(SeqCst) {
-            self.volume.stop_keeping_volume();
+        if let Some(watch) = self.memory_watch.as_mut().filter(|_| self.volume.is_serving_callers()) {
+            watch.start();
         }
         let estimate = self.volume.update_delay_estimate(self.driver.admitted_count.load(SeqCst));
         self.driver.delay_estimate.store(estimate);

@@ -78,7 +78,10 @@ impl Driver {
                 let lifecycle = Lifecycle::Retired { successor: self.successor_id.get().copied() };
                 input.refuse(Error::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }));
             }
-            Input::CancelUpdate(_) | Input::WaitFenced { .. } | Input::OffersFinished => {}
+            Input::CancelUpdate(_)
+            | Input::WaitFenced { .. }
+            | Input::OffersFinished
+            | Input::KeepVolume(_) => {}
         }
     }
 }

@@ -21,6 +21,7 @@ mod dispatch;
 mod group;
 mod home;
 mod mailbox;
+mod memory_watch;
 mod network;
 mod offers;
 mod owner;
@@ -64,7 +65,6 @@ pub(crate) struct Driver {
     max_open_operations: usize,
     operation_timeout: Duration,
     delay_estimate: SharedEstimate,
-    is_memory_short: Arc<std::sync::atomic::AtomicBool>,
     /// Refusals that the volume thread never sees.
     refusal_count: AtomicU64,
     /// Set before `inputs` closes.
@@ -89,7 +89,6 @@ impl Driver {
             max_open_operations,
             operation_timeout: Duration::MAX,
             delay_estimate: SharedEstimate::default(),
-            is_memory_short: Arc::default(),
             refusal_count: AtomicU64::new(0),
             has_thread_failed: AtomicBool::new(false),
             metrics: Mutex::default(),
@@ -183,7 +182,11 @@ impl Driver {
             Input::FinishUpdate { sender, .. } => drop(sender.send(Err(self.create_closed_error()))),
             Input::Close(_, sender) if self.create_closed_error() == Error::Closed => _ = sender.send(()),
             Input::Migration(input) => input.refuse(self.create_closed_error()),
-            Input::Close(..) | Input::CancelUpdate(_) | Input::WaitFenced { .. } | Input::OffersFinished => {}
+            Input::Close(..)
+            | Input::CancelUpdate(_)
+            | Input::WaitFenced { .. }
+            | Input::OffersFinished
+            | Input::KeepVolume(_) => {}
         }
     }
 

@@ -17,6 +17,7 @@ use super::call::{Call, Input, Request};
 use super::close::{Close, CloseOptions};
 use super::cutover::Cutover;
 use super::delivery::{Delivery, DeliveryQueue};
+use super::memory_watch::MemoryWatch;
 use super::offers::Offers;
 use super::ownership::OwnershipWatch;
 use super::{Driver, mailbox};
@@ -59,6 +60,7 @@ pub(super) struct Owner {
     pub table_threads: Vec<JoinHandle<TableJob>>,
     pub close: Close,
     pub offers: Offers,
+    pub memory_watch: Option<MemoryWatch>,
     /// How long to poll instead of sleep after an input.
     polling_duration: Duration,
 }
@@ -83,6 +85,7 @@ impl Owner {
             table_threads: Vec::new(),
             close: Close::default(),
             offers: Offers::default(),
+            memory_watch: None,
             polling_duration,
         };
         (owner, attach_receiver)
@@ -141,7 +144,7 @@ impl Owner {
                 if self.advance_close(now) || self.finish_hand_over(mailbox) {
                     return;
                 }
-                // A close and a memory shortage ask the arrays for their quorums.
+                // A close asks the arrays for their quorums.
                 self.queue_commands(now, arrays);
                 let deadlines = [
                     self.volume.poll_timeout(),
@@ -227,6 +230,8 @@ impl Owner {
             Input::Migration(input) => self.apply_migration_input(now, input),
             Input::WaitFenced { timeout, sender } => self.add_fence_waiter(now, timeout, sender),
             Input::Close(options, sender) => self.begin_close(options, sender),
+            Input::KeepVolume(true) => self.volume.start_keeping_volume(),
+            Input::KeepVolume(false) => self.volume.stop_keeping_volume(),
             Input::OffersFinished => self.offers.handle_thread_exit(),
         }
     }

@@ -23,7 +23,7 @@ struct Waiter {
 }
 
 impl Waiter {
-    /// It counts from the open check and not from the last answer, so a pause of this process is no timeout.
+    /// It counts from the open check and not from the last answer, so a pause of this process between checks is no timeout.
     fn get_deadline(&self, check_time: Timestamp) -> Timestamp {
         self.start_time.max(check_time).saturating_add(self.timeout)
     }
@@ -36,12 +36,26 @@ pub(super) struct OwnershipWatch {
     check_time: Timestamp,
     /// The token of that check, until it is confirmed.
     open_token: Option<u64>,
+    /// When the volume thread last ran with a waiter.
+    run_time: Timestamp,
 }
 
 impl OwnershipWatch {
     pub fn get_deadline(&self) -> Option<Timestamp> {
         let deadline = self.waiters.iter().map(|waiter| waiter.get_deadline(self.check_time)).min()?;
-        Some(if self.open_token.is_some() { deadline } else { self.check_time + CHECK_INTERVAL })
+        Some(match self.open_token {
+            Some(_) => deadline.min(self.run_time + CHECK_INTERVAL),
+            None => self.check_time + CHECK_INTERVAL,
+        })
+    }
+
+    /// Excludes a pause of this process from the open check's timeouts, because the answers may wait in the sockets.
+    fn record_run(&mut self, now: Timestamp) {
+        let pause = now.saturating_sub(std::mem::replace(&mut self.run_time, now));
+        if self.open_token.is_some() && pause > 2 * CHECK_INTERVAL {
+            self.check_time += pause;
+            self.waiters.iter_mut().for_each(|waiter| waiter.start_time = now.min(waiter.start_time + pause));
+        }
     }
 }
 
@@ -80,6 +94,11 @@ impl Owner {
         if watch.waiters.is_empty() {
             return;
         }
+        // They continue with the successor, because the wipe of this volume can outlast their timeouts.
+        if self.driver.successor.get().is_some() {
+            return watch.waiters.clear();
+        }
+        watch.record_run(now);
         // A cutover retires this volume before its successor takes the calls.
         if let VolumeStatus::Failed(error) = self.volume.get_status()
             && !self.volume.is_holding_calls()
@@ -100,5 +119,22 @@ impl Owner {
             let error = self.volume.explain_ownership_timeout(waiter.timeout);
             drop(waiter.sender.send(self.explain_error(error.into())));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_of_the_process_does_not_count_toward_an_open_check() {
+        let (start_time, timeout) = (Timestamp::ZERO, Duration::from_secs(1));
+        let waiters = vec![Waiter { start_time, timeout, sender: oneshot::channel().0 }];
+        let mut watch = OwnershipWatch { waiters, open_token: Some(1), ..OwnershipWatch::default() };
+        watch.record_run(watch.get_deadline().unwrap());
+        assert_eq!(watch.waiters[0].get_deadline(watch.check_time), timeout);
+        let pause = Duration::from_secs(5);
+        watch.record_run(watch.run_time + pause);
+        assert_eq!(watch.waiters[0].get_deadline(watch.check_time), timeout + pause);
     }
 }

@@ -15,10 +15,11 @@ use super::array::ArrayConnection;
 use super::call::Request;
 use super::group::ArrayGroup;
 use super::mailbox::create_mailbox;
+use super::memory_watch::MemoryWatch;
 use super::network::Network;
 use super::owner::{AttachResult, Owner};
 use super::{Driver, reserve_descriptors};
-use crate::memory::{count_fitting_sectors, watch_available_memory};
+use crate::memory::{count_fitting_sectors, get_reserve_bytes};
 use crate::memory_keeper::start_memory_keeper;
 use crate::{Addresses, Credential, Error, Options, set_thread_cpus};
 
@@ -69,6 +70,7 @@ impl Driver {
         let convert_error = |error: io::Error| Error::System(format!("cannot start an I/O thread: {error}"));
         let sector_count = layout.capacity();
         let config = options.create_volume_config(sector_count, || count_fitting_sectors(addresses));
+        let is_volume_kept = config.keep_volume_in_memory;
         let volume = create_state(layout, config, Timestamp::ZERO);
         let start_job = |job: TableJob| Builder::new().name("ramvault-table".into()).spawn(|| job.run());
         let table_threads: io::Result<Vec<_>> =
@@ -123,11 +125,16 @@ impl Driver {
             network.start_home_thread(group).map_err(convert_error)?;
         }
 
-        if volume.get_config().keep_volume_in_memory && !options.keep_volume_in_memory {
-            watch_available_memory(sector_count, &driver.is_memory_short).map_err(convert_error)?;
-        }
         let (mut owner, attach_receiver) = Owner::new(Arc::clone(&driver), volume, polling_duration);
         owner.table_threads = table_threads;
+        if options.may_keep_volume()
+            && !options.keep_volume_in_memory
+            && (!is_volume_kept || get_reserve_bytes(sector_count) > 0)
+        {
+            let watch =
+                MemoryWatch::new(Arc::clone(&driver), addresses.clone(), sector_count, is_volume_kept);
+            owner.memory_watch = Some(watch.map_err(convert_error)?);
+        }
         owner.offers.volume_files = Some(Arc::new((credential.clone(), addresses.clone())));
         let cpus = options.tuning.volume_thread_cpus.clone();
         let run_thread = move || {

@@ -146,7 +146,7 @@ impl Fixture {
         let arrays = 0..self.cluster().get_layout().arrays.len();
         let rules: Vec<_> =
             arrays.clone().map(|array| self.drop_frames(array, Parties::CLIENTS, Parties::ALL)).collect();
-        block_on(volume.close()).unwrap();
+        block_on(volume.force_close(Duration::MAX)).unwrap();
         arrays.for_each(|array| self.proxy().disconnect(array, Parties::CLIENTS));
         self.proxy().remove_rules(&rules);
     }

@@ -3,12 +3,15 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use ramvault::Error;
+use ramvault::{Error, Volume, block_on};
 use ramvault_harness::proxy::Parties;
 use ramvault_host::ArrayState;
 use ramvault_protocol::{MemberConfig, RecoverOrder, Role};
 
-use super::fixture::{Fixture, HOME, assert_sectors, create_home_options, create_options, write_sectors};
+use super::fixture::{
+    CACHE, Fixture, HOME, assert_sectors, create_home_options, create_options, create_signer_options,
+    write_sectors,
+};
 use crate::support::wait_until;
 
 const TIMEOUT: Duration = Duration::from_secs(4);
@@ -88,5 +91,23 @@ fn a_recover_order_that_the_host_delays_beyond_its_lifetime_seals_nothing() {
     wait_until("a new order has sealed the array", || {
         voter.request_recovery(&RecoverOrder { challenges: create_order().challenges, ..old_order.clone() });
         get_status().member.record.majority_segment > old_order.segment
+    });
+}
+
+#[test]
+fn a_standby_takes_over_after_an_outage_that_outlasts_its_attach() {
+    let fixture = Fixture::start(&create_options(64));
+    let (credential, addresses) =
+        (fixture.cluster().load_credential().unwrap(), fixture.cluster().get_addresses());
+    let signer = fixture.attach();
+    // The members answer the standby, but cannot decide its record.
+    let outage = fixture.drop_frames(CACHE, Parties::MEMBERS, Parties::MEMBERS);
+    block_on(signer.close()).unwrap();
+    std::thread::scope(|scope| {
+        let takeover = Volume::wait_for_takeover(&credential, &addresses, create_signer_options(TIMEOUT));
+        let standby = scope.spawn(|| block_on(takeover));
+        std::thread::sleep(TIMEOUT + TIMEOUT / 2);
+        fixture.proxy().remove_rules(&[outage]);
+        standby.join().unwrap().unwrap().write(0, b"the standby serves").wait().unwrap();
     });
 }
