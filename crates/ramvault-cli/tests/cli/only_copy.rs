@@ -1,6 +1,7 @@
 //! What ends a signer process, and what does not while that may have the only copy of a sector.
 
 use std::io::{BufRead, BufReader, Write};
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
@@ -270,10 +271,14 @@ fn a_hung_backup_disk_does_not_keep_serve_attached() {
         entries.map(|entry| entry.path().join("0000000001-full")).find(|path| path.exists())
     };
     wait_until("the first backup exists", || find_first_backup().is_some());
-    // Opening this manifest blocks, like any access to a hung disk.
     let directory = find_first_backup().unwrap().with_file_name("0000000002-incremental");
     std::fs::create_dir(&directory).unwrap();
-    assert_success(Command::new("mkfifo").arg(directory.join("manifest")).output().unwrap());
+    let manifest = std::fs::File::create(directory.join("manifest")).unwrap();
+    // The lease blocks another process's `open` for 45 s. Without an owner, it sends this one no SIGIO.
+    for (operation, argument) in [(libc::F_SETLEASE, libc::F_WRLCK), (libc::F_SETOWN, 0)] {
+        // SAFETY: both operations take an integer, and access no memory.
+        assert_eq!(unsafe { libc::fcntl(manifest.as_raw_fd(), operation, argument) }, 0);
+    }
     server.terminate();
     server.wait_for_line("the last backup failed: it did not finish");
     assert_eq!(server.wait_for_exit(), Some(1));
