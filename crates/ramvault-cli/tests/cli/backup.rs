@@ -243,7 +243,7 @@ fn a_restore_beside_a_live_volume_needs_force_and_can_be_repeated_after_a_kill()
     assert_sectors(&volume, 0..1, 2);
     block_on(volume.close()).unwrap();
     target.wait_for_status(|status| !status.is_signer_connected());
-    assert_refusal(store.run_restore(&arguments), "differs from this backup");
+    assert_refusal(store.run_restore(&arguments), "differs from what this backup gives");
     assert_sectors(&target.attach(), 0..1, 2);
 }
 

@@ -162,6 +162,6 @@ fn a_volume_is_replaced_without_a_machine_that_does_not_boot() {
     std::fs::write(&path, text).unwrap();
     hosts[5].remove_state();
     hosts[5].start();
-    assert_success(cluster.run(&["rebalance"]));
+    assert_success(cluster.run(&["rebalance", "--margin=2"]));
     cluster.reopen().wait_for_status(|status| status.hosts.iter().all(|host| host.error.is_none()));
 }
