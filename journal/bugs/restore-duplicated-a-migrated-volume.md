@@ -6,10 +6,10 @@
 
 **Cause.** The check looked only for the backup's own volume, and only for an active one with a quorum. It also missed a sibling restore, and a volume whose members were only paused.
 
-**Fix.** The check follows each genesis's import source through the layouts of both directories, also through erased volumes. It refuses if any volume of that family has a majority of its cache array running and not blank, unless it is importing and no retirement lets it activate. A retired volume whose successor is in neither layout is a refusal too.
+**Fix.** The check follows each genesis's import source through the layouts of both directories, also through erased volumes. It refuses if any volume of that family has a majority of its cache array running and not blank, unless it is importing and no retirement lets it activate. A retired volume whose successor is in neither layout is a refusal too, also once it is erased, because `down` records the finished migration.
 
-**Limit.** It cannot see a successor on other hosts once the source is erased, nor a [hidden volume](hidden-volume-serves-beside-its-restored-copy.md).
+**Limit.** Without the old directory it cannot know of a successor on other hosts. Nor can it see a [hidden volume](hidden-volume-serves-beside-its-restored-copy.md).
 
 **Cost.** Up to 10 s beside enclaves that do not answer their host.
 
-**Tests.** `a_restore_refuses_beside_a_migrated_or_restored_copy_of_its_volume` and `a_paused_volume_and_an_intact_home_do_not_pass_for_lost`.
+**Tests.** `a_restore_refuses_beside_a_migrated_or_restored_copy_of_its_volume`, `a_restore_refuses_an_erased_source_whose_successor_runs_on_other_hosts` and `a_paused_volume_and_an_intact_home_do_not_pass_for_lost`.

@@ -70,8 +70,13 @@ impl Observation {
 }
 
 /// Fails if a volume in `clusters` other than `target` has the sectors of volume `source`, and can serve: `source`
-/// itself, or a copy that migrations and restores have made.
-pub fn check_no_copy_serves(clusters: &[&Cluster], source: VolumeId, target: VolumeId) -> Result<()> {
+/// itself, or a copy that migrations and restores have made. If `source` `is_migrated`, its successor must be among them.
+pub fn check_no_copy_serves(
+    clusters: &[&Cluster],
+    source: VolumeId,
+    is_migrated: bool,
+    target: VolumeId,
+) -> Result<()> {
     let observations = Vec::from_iter(clusters.iter().map(|cluster| Observation::collect(cluster)));
     let mut volumes = Vec::from_iter(observations.iter().flat_map(|observation| {
         observation.layout.list_volumes().into_iter().map(move |volume| (observation, volume))
@@ -119,6 +124,11 @@ pub fn check_no_copy_serves(clusters: &[&Cluster], source: VolumeId, target: Vol
                  backups, or finish the migration to it. --force makes a second copy of its keys anyway"
             ),
         }
+        ensure!(
+            !is_migrated || id != source || list_copies(id).next().is_some(),
+            "volume {id} was migrated to a volume on other hosts, which may serve. Restore the backups of that volume \
+             instead, or pass --force if it is lost"
+        );
         pending.extend(list_copies(id).map(|copy| (copy, is_retired)));
         pending.extend(list_copies(id.derive_restore_id()).map(|copy| (copy, false)));
     }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use ramvault::{Release, VolumeId};
 use ramvault_host::{Cluster, ClusterDirectory, VolumeSummary};
 
-/// Returns the summary of volume `id` with the newest release, of those in the cluster directories among `paths`.
+/// Merges the summaries of volume `id` in the cluster directories among `paths`.
 pub fn find_volume_summary<'a>(
     paths: impl IntoIterator<Item = &'a Path>,
     id: VolumeId,
@@ -14,7 +14,7 @@ pub fn find_volume_summary<'a>(
     let directories = paths.into_iter().filter(|path| path.is_dir()).map(ClusterDirectory::new);
     let summaries: Vec<_> =
         directories.map(|directory| directory.find_volume_summary(id)).collect::<Result<_>>()?;
-    Ok(summaries.into_iter().flatten().max_by_key(|summary| summary.certificate.release))
+    Ok(summaries.into_iter().flatten().reduce(VolumeSummary::merge))
 }
 
 /// Fails if a copy of the volume of `source` would admit an older build, from `release` of `release_key` on.

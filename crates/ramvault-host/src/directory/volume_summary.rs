@@ -20,6 +20,17 @@ pub struct VolumeSummary {
     pub release_key: [u8; 32],
     /// The newest build of the deployment. No array's `min_release` is above its release.
     pub certificate: ReleaseCertificate,
+    /// A migration from it has finished. Only its directory knows that, and no layout.
+    #[serde(default)]
+    pub is_migrated: bool,
+}
+
+impl VolumeSummary {
+    /// Keeps the newer release, and any migration.
+    pub fn merge(self, other: Self) -> Self {
+        let is_migrated = self.is_migrated || other.is_migrated;
+        Self { is_migrated, ..std::cmp::max_by_key(self, other, |summary| summary.certificate.release) }
+    }
 }
 
 impl Layout {
@@ -31,6 +42,7 @@ impl Layout {
             capacity: volume.capacity,
             release_key: self.arrays[volume.arrays.start].genesis.release_key,
             certificate: certificates.max_by_key(|certificate| certificate.release)?.clone(),
+            is_migrated: false,
         })
     }
 
@@ -84,10 +96,14 @@ impl ClusterDirectory {
         })
     }
 
-    /// Returns the summary with the newest release, of those in `layout.json` and in `keys`. It contacts no host.
+    /// Merges what `layout.json`, `migrated.json` and `keys` have of volume `id`. It contacts no host.
     pub fn find_volume_summary(&self, id: VolumeId) -> Result<Option<VolumeSummary>> {
-        let current = self.find_saved_layout()?.and_then(|layout| layout.find_volume_summary(id));
-        let summaries = current.into_iter().chain(find_json::<VolumeSummary>(&self.get_summary_path(id))?);
-        Ok(summaries.max_by_key(|summary| summary.certificate.release))
+        let selection = self.load_volume_selection()?;
+        let current = self.find_saved_layout()?.and_then(|layout| {
+            let is_migrated =
+                selection.select_id(&layout) == Some(id.0) && self.get_migration_path().exists();
+            Some(VolumeSummary { is_migrated, ..layout.find_volume_summary(id)? })
+        });
+        Ok(current.into_iter().chain(find_json(&self.get_summary_path(id))?).reduce(VolumeSummary::merge))
     }
 }

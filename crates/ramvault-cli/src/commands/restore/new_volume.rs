@@ -9,7 +9,7 @@ use ramvault::{
     replace_target_with_backup, restore_volume,
 };
 use ramvault_backup::BackupReader;
-use ramvault_host::Cluster;
+use ramvault_host::{Cluster, VolumeSummary};
 use serde_json::json;
 
 use super::{Arguments, Outcome, verify_parts};
@@ -139,7 +139,9 @@ fn restore_every_sector(
         // A status refreshes the layout, and so the release.
         clusters.iter().for_each(|cluster| drop(cluster.get_status()));
     } else {
-        check_no_copy_serves(&clusters, key.volume_id, target_credential.compute_volume_id())?;
+        let is_migrated =
+            find_source_summary(arguments, key, target)?.is_some_and(|source| source.is_migrated);
+        check_no_copy_serves(&clusters, key.volume_id, is_migrated, target_credential.compute_volume_id())?;
     }
     check_target_release(arguments, key, (target, target_credential))?;
     if !arguments.yes {
@@ -173,15 +175,22 @@ fn restore_every_sector(
     })
 }
 
+fn find_source_summary(
+    arguments: &Arguments,
+    key: ManifestVerifyingKey,
+    target: &Cluster,
+) -> Result<Option<VolumeSummary>> {
+    let paths = [&*arguments.attach.cluster.directory, target.directory().path()];
+    find_volume_summary(paths.into_iter().chain(arguments.volume_key_path.as_deref()), key.volume_id)
+}
+
 /// A backup cannot show the release, because an upgrade may have followed it.
 fn check_target_release(
     arguments: &Arguments,
     key: ManifestVerifyingKey,
     (target, target_credential): (&Cluster, &Credential),
 ) -> Result<()> {
-    let paths = [&*arguments.attach.cluster.directory, target.directory().path()];
-    let source =
-        find_volume_summary(paths.into_iter().chain(arguments.volume_key_path.as_deref()), key.volume_id)?;
+    let source = find_source_summary(arguments, key, target)?;
     let Genesis { release_key, min_release, .. } = &target_credential.homes()[0];
     ensure!(
         source.is_some() || arguments.min_release.is_some(),

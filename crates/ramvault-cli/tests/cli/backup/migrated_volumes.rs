@@ -60,6 +60,18 @@ fn a_restore_refuses_beside_a_migrated_or_restored_copy_of_its_volume() {
 }
 
 #[test]
+fn a_restore_refuses_an_erased_source_whose_successor_runs_on_other_hosts() {
+    let (source, store) = (TestCluster::start_with(&SIZE), BackupStore::create());
+    assert_success(store.run_export(&source));
+    let successor = source.start_target_with(&SIZE);
+    migrate_volume(&source, &successor);
+    assert_success(source.run(&["down", "--yes"]));
+    let target = TestCluster::start_with(&[SIZE[0], SIZE[1], "--restore-from", get_directory(&source)]);
+    let arguments = ["--dir", get_directory(&source), "--to", get_directory(&target), "--yes"];
+    assert_refusal(store.run_restore(&arguments), "was migrated to a volume on other hosts");
+}
+
+#[test]
 fn a_retired_source_is_exported_and_restored_once_its_successor_is_lost() {
     let (source, store) = (TestCluster::start(2, SECTOR_COUNT), BackupStore::create());
     let successor = source.start_target_with(&["--arrays=1", "--sectors=400", LITERAL]);
