@@ -1,5 +1,7 @@
 //! Reads the sectors of a retired volume, whose successor may be lost.
 
+use std::time::Duration;
+
 use ramvault_protocol::migration::{Environment, Side};
 use ramvault_protocol::volume::{ArraySurvey, AttachCondition};
 
@@ -46,6 +48,7 @@ impl RetiredVolume {
 
     /// Ends the attachment.
     pub async fn close(&self) -> Result<(), Error> {
-        self.0.close().await
+        // It has acknowledged no write, so it has no only copy to wait with.
+        self.0.force_close(Duration::MAX).await.map(drop)
     }
 }

@@ -56,6 +56,14 @@ impl Volume {
     ///
     /// After an error, some are accepted, and the same call continues.
     pub async fn accept_sectors(&self, sectors: impl IntoIterator<Item = u64>) -> Result<u64, Error> {
+        Ok(self.accept_sectors_and_count_lost(sectors).await?.0)
+    }
+
+    /// Like [`accept_sectors`](Self::accept_sectors), but also returns the number of lost sectors that it has skipped.
+    pub async fn accept_sectors_and_count_lost(
+        &self,
+        sectors: impl IntoIterator<Item = u64>,
+    ) -> Result<(u64, u64), Error> {
         let mut accepted_count = 0;
         let create_operation = |sector| {
             VolumeOperation::Accept(
@@ -66,8 +74,8 @@ impl Volume {
             accepted_count += u64::from(matches!(outcome, Outcome::Written(_)));
             ControlFlow::Continue(())
         };
-        self.visit_restored_sectors(sectors, create_operation, count_sector).await?;
-        Ok(accepted_count)
+        let lost_count = self.visit_restored_sectors(sectors, create_operation, count_sector).await?;
+        Ok((accepted_count, lost_count))
     }
 
     /// Returns the first `max_count` unverified sectors from `first_sector` on, in ascending order. If there are that
@@ -89,23 +97,24 @@ impl Volume {
         Ok(sectors)
     }
 
-    /// Runs one operation per sector, and passes their outcomes on in order. It skips the lost sectors, and every
-    /// sector of a volume that nothing was imported into.
+    /// Runs one operation per sector, and passes their outcomes on in order. It skips the lost sectors, whose number it
+    /// returns, and every sector of a volume that nothing was imported into.
     async fn visit_restored_sectors(
         &self,
         sectors: impl IntoIterator<Item = u64>,
         create_operation: impl Fn(u64) -> VolumeOperation,
         mut handle_outcome: impl FnMut(u64, Outcome) -> ControlFlow<()>,
-    ) -> Result<(), Error> {
+    ) -> Result<u64, Error> {
         let attachment = self.get_current().get_attachment();
         if !attachment.description.layout.may_have_unverified_sectors() {
-            return Ok(());
+            return Ok(0);
         }
         let window =
             (attachment.options.max_open_operations / OPEN_OPERATIONS_DIVISOR).clamp(1, MAX_OPEN_CALLS);
         let submit = |sector| Operation::new(self.submit(Ok(create_operation(sector))), Some);
         let mut new_calls = sectors.into_iter().map(|sector| (sector, submit(sector)));
         let mut calls: VecDeque<_> = new_calls.by_ref().take(window).collect();
+        let mut lost_count = 0;
         while let Some((sector, call)) = calls.pop_front() {
             let result = match call.await {
                 Err(error) if error.is_retryable() => submit(sector).await,
@@ -113,12 +122,13 @@ impl Volume {
             };
             match result.map(|outcome| handle_outcome(sector, outcome)) {
                 Ok(ControlFlow::Break(())) => break,
-                Ok(_) | Err(Error::Corrupt { .. }) => {}
-                Err(Error::Lost { cause }) if cause.get_array() != crate::ArrayName::Cache => {}
+                Ok(_) => {}
+                Err(Error::Corrupt { .. }) => lost_count += 1,
+                Err(Error::Lost { cause }) if cause.get_array() != crate::ArrayName::Cache => lost_count += 1,
                 Err(error) => return Err(error),
             }
             calls.extend(new_calls.next());
         }
-        Ok(())
+        Ok(lost_count)
     }
 }

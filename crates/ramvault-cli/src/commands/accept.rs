@@ -58,21 +58,32 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let result = accept_sectors(&volume, selection, total_count);
     // A failed close changes no result.
     crate::arguments::close_command_volume(&volume).ok();
-    eprintln!("accepted {} of {total_count} sectors; any others were not unverified", result?);
+    let (accepted_count, lost_count) = result?;
+    let mut summary = format!("accepted {accepted_count} of {total_count} sectors; ");
+    if lost_count > 0 {
+        summary += &format!("{lost_count} are lost and keep refusing, see `ramvault list-lost`; ");
+    }
+    summary += "any others were not unverified";
+    // A restore can leave lost sectors, which `--all` does not select.
+    ensure!(lost_count == 0 || arguments.all, summary);
+    eprintln!("{summary}");
     Ok(())
 }
 
+/// Returns the numbers of accepted and of lost sectors.
 fn accept_sectors(
     volume: &Volume,
     mut sectors: impl Iterator<Item = u64>,
     total_count: u64,
-) -> anyhow::Result<u64> {
-    let (bar, mut accepted_count) = (create_progress_bar("Accepting sectors", total_count), 0);
+) -> anyhow::Result<(u64, u64)> {
+    let (bar, mut counts) = (create_progress_bar("Accepting sectors", total_count), (0, 0));
     while bar.position() < total_count {
         let page_length = PAGE_LENGTH.min(total_count - bar.position());
-        accepted_count += block_on(volume.accept_sectors(sectors.by_ref().take(page_length as usize)))
-            .context("some sectors are not accepted yet; the same command continues")?;
+        let (accepted_count, lost_count) =
+            block_on(volume.accept_sectors_and_count_lost(sectors.by_ref().take(page_length as usize)))
+                .context("some sectors are not accepted yet; the same command continues")?;
+        counts = (counts.0 + accepted_count, counts.1 + lost_count);
         bar.inc(page_length);
     }
-    Ok(accepted_count)
+    Ok(counts)
 }

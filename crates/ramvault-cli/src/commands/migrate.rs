@@ -15,8 +15,8 @@ use ramvault::{
 use ramvault_host::{Cluster, ClusterDirectory, LifecycleState};
 use ramvault_protocol::volume::ArrayName;
 
-pub(super) use self::sector_list::load_sector_list;
-use self::sector_list::{load_discard_list, save_sector_list};
+use self::sector_list::save_sector_list;
+pub(super) use self::sector_list::{load_discard_list, load_sector_list};
 use crate::arguments::{AttachArguments, ClusterArguments};
 use crate::output::write_output;
 use crate::progress::create_logging_reporter;
@@ -126,7 +126,7 @@ pub(super) fn create_progress_reporter() -> impl Fn(MigrationStep, u64, u64) {
     move |step, completed_count, total_count| report_progress(&step.to_string(), completed_count, total_count)
 }
 
-fn explain_error(
+pub(super) fn explain_error(
     error: &MigrationError,
     mut listed_sectors: BTreeSet<u64>,
     target_directory: &ClusterDirectory,

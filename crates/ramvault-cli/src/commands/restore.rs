@@ -36,6 +36,10 @@ pub struct Arguments {
     #[arg(long = "to", value_name = "NEW")]
     target_directory: Option<PathBuf>,
 
+    /// As in `migrate`: give up the sectors in FILE, whose home stays unavailable, and take them from the backup
+    #[arg(long = "discard-sectors", value_name = "FILE", requires = "target_directory")]
+    discard_list_path: Option<PathBuf>,
+
     /// As in `migrate`: the volume that the retired source names, if it lost an array before it served
     #[arg(long = "failed-target", value_name = "DIR", requires = "target_directory")]
     failed_directories: Vec<PathBuf>,
@@ -203,8 +207,8 @@ fn test_backup(reader: &BackupReader) -> Result<Outcome> {
 }
 
 fn restore_in_place(arguments: &Arguments, reader: &BackupReader) -> Result<Outcome> {
-    const TOTAL_LOSS_ADVICE: &str =
-        "cannot restore in place. If the volume is lost, create one with --restore-from, and pass it as --to";
+    const TOTAL_LOSS_ADVICE: &str = "cannot restore in place. If 4 to 6 members are down, run `ramvault recover` first. If the volume is lost, \
+         create one with --restore-from, and pass it as --to";
     verify_parts(reader)?;
     let cluster = arguments.attach.cluster.open().context(TOTAL_LOSS_ADVICE)?;
     let credential = cluster.load_credential().context(TOTAL_LOSS_ADVICE)?;

@@ -2,19 +2,25 @@
 
 use ramvault::{RestoreSpec, block_on, restore_volume};
 
-use crate::support::{TIMEOUT, TestCluster, assert_refusal, assert_success};
+use crate::support::{LITERAL, TIMEOUT, TestCluster, assert_refusal, assert_success};
 
 const CAPACITY: u64 = 6;
 
 /// Sector 1 has "key", sector 2 is discarded, and the others are unwritten.
 pub fn start_restored_cluster() -> TestCluster {
+    start_restored_cluster_with(&[])
+}
+
+fn start_restored_cluster_with(arguments: &[&str]) -> TestCluster {
     let source = TestCluster::start(1, CAPACITY);
     let volume = source.attach();
     volume.write(1, b"key").wait().unwrap();
     volume.discard(2).wait().unwrap();
     let snapshot = block_on(volume.snapshot()).unwrap();
     let (capacity, source_directory) = (CAPACITY.to_string(), source.directory().to_str().unwrap());
-    let target = TestCluster::start_with(&["--sectors", &capacity, "--restore-from", source_directory]);
+    let target = TestCluster::start_with(
+        &[&["--sectors", &capacity, "--restore-from", source_directory], arguments].concat(),
+    );
     let spec = RestoreSpec {
         source: snapshot.volume_id(),
         source_capacity: CAPACITY,
@@ -52,4 +58,18 @@ fn the_commands_refuse_an_unverified_sector_until_it_is_accepted() {
     for (sector, note) in [(0, "never written"), (2, "discarded")] {
         assert!(String::from_utf8_lossy(&cluster.read_sector(sector).stderr).contains(note));
     }
+}
+
+#[test]
+fn accept_fails_on_a_named_sector_of_a_lost_home() {
+    let cluster = start_restored_cluster_with(&["--arrays=2", LITERAL]);
+    cluster.kill_members(&Vec::from_iter((0..7).map(|slot| (0, slot))));
+    cluster.wait_for_status(|status| status.arrays[0].state == ramvault_host::ArrayState::Lost);
+    assert_refusal(cluster.run(&["accept", "0", "1"]), "accepted 1 of 2 sectors; 1 are lost");
+    let output = cluster.run(&["accept", "--all", "--yes"]);
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("accepted 2 of 6 sectors; 3 are lost"),
+        "{output:?}"
+    );
+    assert_success(output);
 }

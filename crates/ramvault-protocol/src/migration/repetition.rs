@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 
 use super::backup::BackupValues;
 use super::{
-    Attachment, BackupItems, Environment, Migration, MigrationError, MigrationReport, Result, Side, Step,
+    Attachment, BackupItems, Environment, Failure, Migration, MigrationError, MigrationReport, Result, Side,
+    Step,
 };
 use crate::SectorIndex;
 use crate::sector_set::SectorSet;
@@ -29,6 +30,10 @@ impl Migration {
             attachments.push(self.attach(environment, side, volume, condition).await?);
         }
         self.compare_backup(environment, &attachments[0], Some(&attachments[1]), items).await
+    }
+
+    fn is_given_up(&self, sector: u64, failure: &Failure) -> bool {
+        failure.is_sector_loss() || failure.get_finality() > 0 && self.discarded_sectors.contains(&sector)
     }
 
     /// Fails unless each sector of `target` has its value in `source`, or that of `items` if no source can read it.
@@ -61,7 +66,7 @@ impl Migration {
                 None => actual == copy,
                 Some(read) => match read.await {
                     Ok(expected) => actual == expected,
-                    Err(cause) if E::classify_error(&cause).is_sector_loss() => {
+                    Err(cause) if self.is_given_up(sector, &E::classify_error(&cause)) => {
                         let lost_value = E::classify_error(&cause).get_lost_value();
                         is_replacement(
                             &actual,

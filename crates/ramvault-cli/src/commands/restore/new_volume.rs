@@ -14,7 +14,7 @@ use serde_json::json;
 
 use super::{Arguments, Outcome, verify_parts};
 use crate::arguments::ClusterArguments;
-use crate::commands::migrate::{ATTACH_TIMEOUT, create_progress_reporter};
+use crate::commands::migrate::{self, ATTACH_TIMEOUT, create_progress_reporter, load_discard_list};
 use crate::lost_volume::check_no_copy_serves;
 use crate::output::confirm_action;
 use crate::retired_releases::{check_migration_release, check_release, find_volume_summary};
@@ -79,6 +79,9 @@ fn migrate_source(
     let source_credential = source.load_credential()?;
     reader
         .check_lineage(source_credential.compute_volume_id(), source_credential.homes()[0].import_source)?;
+    let load_list = |path| load_discard_list(path, target.directory());
+    let discarded_sectors =
+        arguments.discard_list_path.as_deref().map(load_list).transpose()?.unwrap_or_default();
     verify_parts(reader)?;
     source_arguments.check_signer(&source).map_err(|error| anyhow!("{error:#}\n{TOTAL_LOSS_ADVICE}"))?;
     source.record_started_migration()?;
@@ -88,7 +91,7 @@ fn migrate_source(
     let spec = MigrationSpec {
         source: (&source_credential, &source.get_addresses()),
         target: (target_credential, &target.get_addresses()),
-        discarded_sectors: Default::default(),
+        discarded_sectors: discarded_sectors.clone(),
         attach_timeout: ATTACH_TIMEOUT,
         report_progress: &create_progress_reporter(),
     };
@@ -117,6 +120,10 @@ fn migrate_source(
         MigrationError::LostArray { volume, .. } if volume == target_credential.compute_volume_id() => anyhow!(
             "{error}\nKeep all volumes, and restore to another one. If {source_path} is retired, add --failed-target \
              {target_path}"
+        ),
+        MigrationError::UnreadableSectors { .. } => anyhow!(
+            "{}, which takes them from the backup",
+            migrate::explain_error(&error, discarded_sectors, target.directory())
         ),
         MigrationError::DifferentBackup { .. } => anyhow!(
             "{error}\nThe new volume serves. If `list-lost` names sectors there, restore them in place: pass --dir \

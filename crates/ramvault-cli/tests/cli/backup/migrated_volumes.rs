@@ -4,7 +4,7 @@ use ramvault::{Error, block_on};
 use ramvault_host::ArrayState;
 
 use super::{BackupStore, assert_sectors, get_directory, write_sectors};
-use crate::support::{LITERAL, TestCluster, assert_refusal, assert_success};
+use crate::support::{LITERAL, Signal, TestCluster, assert_refusal, assert_success, send_signal};
 use crate::volumes::{SIZE, add_volume, wait_for_healthy_volume};
 
 const SECTOR_COUNT: u64 = 400;
@@ -131,6 +131,28 @@ fn sectors_that_a_migration_gave_up_return_as_unverified_although_a_target_fails
     assert_refusal(store.run_restore(&arguments[..7]), "the source is retired");
     assert_eq!(store.restore(&arguments)["unverified_count"], SECTOR_COUNT / 2);
     let volume = third.attach();
+    assert_eq!(block_on(volume.accept_sectors(0..SECTOR_COUNT)), Ok(SECTOR_COUNT / 2));
+    assert_sectors(&volume, 0..SECTOR_COUNT, 1);
+}
+
+#[test]
+fn the_listed_sectors_of_a_silent_home_come_from_the_backup() {
+    let (source, store) = (TestCluster::start_with(&[SIZE[0], SIZE[1], LITERAL]), BackupStore::create());
+    write_sectors(&source, 0..SECTOR_COUNT, 1);
+    assert_success(store.run_export(&source));
+    let target = source.start_target(1, SECTOR_COUNT);
+    let pids = Vec::from_iter((0..7).map(|slot| source.get_pid(0, slot)));
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    let list_path = format!("{}/uncopied-sectors.txt", get_directory(&target));
+    let arguments =
+        ["--dir", get_directory(&source), "--to", get_directory(&target), "--discard-sectors", &list_path];
+    assert_refusal(store.run_restore(&arguments[..4]), "--discard-sectors, which takes them from the backup");
+    for was_complete in [false, true] {
+        let report = store.restore(&arguments);
+        assert_eq!(report["unverified_count"], SECTOR_COUNT / 2);
+        assert_eq!(report["was_complete"], was_complete);
+    }
+    let volume = target.attach();
     assert_eq!(block_on(volume.accept_sectors(0..SECTOR_COUNT)), Ok(SECTOR_COUNT / 2));
     assert_sectors(&volume, 0..SECTOR_COUNT, 1);
 }

@@ -139,6 +139,18 @@ fn a_paused_volume_and_an_intact_home_do_not_pass_for_lost() {
 }
 
 #[test]
+fn a_volume_that_recover_can_repair_does_not_pass_for_lost() {
+    let (cluster, mut hosts) = TestDeployment::start(&["a", "b", "c", "d", "e"], "").create_volume(&SHAPE);
+    let (store, key_path) = back_up_volume(&cluster);
+    let target = TestCluster::start_with(&[SHAPE[0], SHAPE[1], "--restore-from", &key_path]);
+    reboot_hosts(&mut hosts[..2]);
+    cluster.wait_for_status(|status| status.arrays[1].state == ArrayState::Unavailable);
+    let arguments = ["--dir", get_directory(&cluster), "--to", get_directory(&target), "--yes"];
+    assert_refusal(store.run_restore(&arguments), "still has its cache array");
+    assert_refusal(cluster.run(&["down", "--yes", "--lost", &key_path]), "may still have its cache array");
+}
+
+#[test]
 fn a_volume_is_replaced_without_a_machine_that_does_not_boot() {
     let (cluster, mut hosts) =
         TestDeployment::start(&["a", "b", "c", "d", "e", "f"], "").create_volume(&SHAPE);
