@@ -403,9 +403,9 @@ fn only_the_next_increment_has_a_restored_sector() {
 #[test]
 fn a_restored_sector_is_pending_in_an_online_migration() {
     let (mut simulation, signer, copies) = create_damaged_simulation();
-    simulation.run_operation(signer, Operation::Export(ExportCommand::Start.into())).unwrap();
+    simulation.run_operation(signer, Operation::Export(ExportCommand::Start)).unwrap();
     simulation.offer_copies(signer, &copies, OfferMode::Restore);
-    let list = Operation::Export(ExportCommand::ListSectors { limit: 64 }.into());
+    let list = Operation::Export(ExportCommand::ListSectors { limit: 64 });
     let Ok(Outcome::Export(status)) = simulation.run_operation(signer, list) else { panic!("no status") };
     assert_eq!(status.sectors, [1]);
 }
