@@ -8,7 +8,7 @@ Found by a model tester. With no fault, 16,000 `update_many` calls of 64 sectors
 
 - Time that passes between two decisions starts no scan. The driver reads its sockets first.
 - The interval grows by 2 us per locked sector, so a home that really is silent cannot make scans take most of the thread.
-- The functions of updates get at most 4,096 sectors per turn of the thread. The others wait in the volume, where their deadlines apply.
+- The functions of updates get at most 1,024 sectors per turn of the thread. The others wait in the volume, where their deadlines apply.
 
 **Wrong guess.** I expected the first two to suffice. They removed the scan from the profile, but on a busy machine the read still took 15 to 23 s: the thread ran every ready function, and each of its successors in the lock queues, before it looked at a socket or a timer.
 A queue of ready updates in the driver would have kept them beyond their own deadlines, so the limit is in the volume.

@@ -10,7 +10,7 @@ use crate::Timestamp;
 
 /// The most sectors that are handed to functions between two calls of `handle_timeout`. The functions run on the
 /// volume's thread, which reads no answer and expires no call meanwhile.
-const MAX_DECIDED_SECTORS: usize = 4_096;
+const MAX_DECIDED_SECTORS: usize = 1_024;
 
 #[derive(Default)]
 pub(super) struct DecisionBudget {

@@ -199,5 +199,5 @@ fn a_queue_of_large_updates_lets_the_timers_run_between_its_functions() {
         simulation.run_all_arrays(signer);
         assert_eq!(simulation.get_result(update), Some(&Ok(Outcome::Unchanged)));
     }
-    assert_eq!(turn_count, 2);
+    assert_eq!(turn_count, 7);
 }
