@@ -82,7 +82,7 @@ The row ends for a host when its daemon is upgraded and no blank enclave of the 
 
 **Cost.** Only while an array has no ids: a rebooted host's slots, and that of a crashed enclave of 0.3.0, stay down until daemons with most slots answer, and a join waits for the next check, every 250 ms, and one round trip. A slot without a lease counts as down after 3 s, so a standby starts.
 As in 0.3.0, a lease lasts 8 s. To outrun it, the retirement and a move into the freed capacity must both finish within 8 s of that host's last confirmation. That needs no daemon of 0.3.0: with 64 sectors the two commands took 5 to 6 s, and a script that then killed the replacements got a fourth voter in 1 of 4 runs (`a_host_that_is_retired_during_its_lease_adds_no_fourth_voter_beside_an_old_voter` has the protocol's side).
-It [stays open](bugs/open-join-lease-findings.md), because no wait alone closes it.
+It [stays open](bugs/open-join-lease-findings.md), because no wait alone closes it. A [rule for the commands](upgrade-window.md#failure-domains) has since closed it.
 
 ## The identity of a machine
 

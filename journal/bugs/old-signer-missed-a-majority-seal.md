@@ -2,6 +2,8 @@
 
 **Found by** the simulator and by a model that read the code.
 
+Format 6 has since come to [refuse that signer](old-signer-lost-the-volume.md), which replaces the rule for homes and the oracle's exemptions below.
+
 **How it showed.** Such a signer writes no headers, and decodes no `majority_segment`.
 
 1. The seal lost a line without a header. That line could hide any sector, so no successor attached.

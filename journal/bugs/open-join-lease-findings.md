@@ -1,6 +1,6 @@
 # Open findings of the join leases
 
-Each can give a domain a fourth voter during [an upgrade from 0.3.0](../failure-domains.md#the-upgrade-window).
+Each can give a domain a fourth voter during [an upgrade from 0.3.0](../failure-domains.md#the-upgrade-window). They have since been [fixed](retired-hosts-capacity-was-reused.md) for the hosts that this release retires, and the seed is [traced and fixed](pending-join-outlived-the-domains.md).
 
 ## A host is retired during its lease
 

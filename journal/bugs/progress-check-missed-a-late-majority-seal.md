@@ -9,3 +9,5 @@ In both seeds every member was alive and unsealed when the faults stopped, while
 The final check now tests the same condition at each step. The arrays must still return to rest, and a signer of version 6 must still finish.
 
 Test: `a_late_majority_seal_may_refuse_a_version_5_signer`.
+
+That exemption ended when format 6 came to [refuse such a signer](old-signer-lost-the-volume.md). The seeds run in `seeds_with_a_version_5_signer_keep_every_invariant`.

@@ -103,7 +103,7 @@ start_host() {
 upgrade_hosts() {
   local name
   for name in "${host_names[@]}"; do
-    "$1" check-restart "$name"
+    "$1" check-restart "$name" --margin 1
     kill "${host_pids[$name]}"
     wait "${host_pids[$name]}" || true
     start_host "$1" "$name"

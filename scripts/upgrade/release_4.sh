@@ -54,7 +54,8 @@ upgrade_hosts_and_enclaves() {
 upgrade_from_release_4() {
   start_hosts "$release_4"
   wait_until "$release_4" create --arrays 2 --sectors "$SECTOR_COUNT" --enclave initial-enclave "${@:2}"
-  "$release_4" create --dir added --hosts-from "$RAMVAULT_DIR" --arrays 1 --sectors 64 "${@:2}"
+  # Its test of the ports fails now and then, and changes nothing then.
+  wait_until "$release_4" create --dir added --hosts-from "$RAMVAULT_DIR" --arrays 1 --sectors 64 "${@:2}"
   echo second | "$release_4" write --dir added 1
   "$release_4" bench --seconds 0 >/dev/null
   write_released_backups

@@ -1,5 +1,7 @@
 //! Reads the sectors that still decode after the loss of the cache array, or of a line without a header.
 
+use std::time::Duration;
+
 use ramvault_protocol::migration::{Environment, Side};
 use ramvault_protocol::volume::{AttachCondition, VolumeState};
 
@@ -50,8 +52,8 @@ impl SalvageVolume {
         self.0.snapshot().await
     }
 
-    /// Ends the attachment.
+    /// Ends the attachment, and waits for no array that lacks a quorum.
     pub async fn close(&self) -> Result<(), Error> {
-        self.0.close().await
+        self.0.force_close(Duration::MAX).await.map(drop)
     }
 }

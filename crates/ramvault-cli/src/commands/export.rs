@@ -9,7 +9,7 @@ use ramvault_backup::{
     BackupOptions, Recipients, SectorCounts, export_backup, export_salvage, export_snapshot,
 };
 
-use crate::arguments::AttachArguments;
+use crate::arguments::{AttachArguments, close_command_volume};
 use crate::progress::create_logging_reporter;
 
 /// No update competes for the cores.
@@ -81,7 +81,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         let volume = block_on(arguments.attach.attach(&cluster, &credential, create_bulk_options()))?;
         let result = export_backup(&volume, &options, arguments.full, report_count);
-        block_on(volume.close()).ok();
+        close_command_volume(&volume).ok();
         result
     };
     let backup = result.context("the export failed, and left no backup")?;

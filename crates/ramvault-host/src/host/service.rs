@@ -59,7 +59,7 @@ pub(super) struct Service {
     ip: IpAddr,
     reservation: reservation::MemoryReservation,
     healing: healing::Healing,
-    refused_leases: join_leases::RefusedLeases,
+    join_leases: join_leases::JoinLeases,
     sessions: Arc<sessions::Sessions>,
     layout: Mutex<Option<Arc<Layout>>>,
     /// What led to `layout`, for the hosts that a publication has not reached yet.
@@ -104,7 +104,7 @@ impl Service {
             health: Default::default(),
             reservation: Default::default(),
             healing: Default::default(),
-            refused_leases: Default::default(),
+            join_leases: Default::default(),
             sessions: sessions::Sessions::new(),
             parsed_deployment: Mutex::default(),
             layout: Mutex::default(),

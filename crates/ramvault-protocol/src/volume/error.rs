@@ -118,7 +118,9 @@ pub enum Corruption {
     #[error(transparent)]
     LostSector(LostSector),
     /// Only from an attach, for the label of a line.
-    #[error("index {index} of {array} cannot be decoded")]
+    #[error(
+        "index {index} of {array} cannot be decoded, and could hide any sector; see `ramvault export --salvage`"
+    )]
     Undecodable { array: ArrayName, index: u32 },
     #[error("index {index} of {array} holds a value that the volume cannot have stored there")]
     InvalidHeader { array: ArrayName, index: u32 },

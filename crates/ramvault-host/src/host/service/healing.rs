@@ -47,7 +47,7 @@ impl Service {
 
     pub(super) fn create_activity_report(&self) -> Report {
         let survey = self.healing.survey.lock().clone();
-        let slots = self.refused_leases.mark_activities(self.supervisor.list_activities());
+        let slots = self.join_leases.mark_activities(self.supervisor.list_activities());
         Report { is_drained: self.is_drained(), slots, survey }
     }
 

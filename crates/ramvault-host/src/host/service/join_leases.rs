@@ -19,7 +19,7 @@ use crate::{Layout, SlotId};
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(super) struct RefusedLeases {
+pub(super) struct JoinLeases {
     /// Since when each slot's lease has been refused.
     refusal_times: Mutex<BTreeMap<SlotId, Instant>>,
     /// Whether the acceptors have confirmed this host's placement since the daemon started. No command of this release
@@ -27,8 +27,8 @@ pub(super) struct RefusedLeases {
     has_confirmation: AtomicBool,
 }
 
-impl RefusedLeases {
-    fn set_slots(&self, slots: impl Iterator<Item = SlotId>) {
+impl JoinLeases {
+    fn set_refused_slots(&self, slots: impl Iterator<Item = SlotId>) {
         let mut times = self.refusal_times.lock();
         let record_refusal = |id: SlotId| {
             tracing::warn!(array = id.array, slot = id.slot, "no lease to join: the layout is not confirmed");
@@ -56,7 +56,7 @@ impl Service {
     pub fn renew_join_leases(&self) {
         // Read first, so that each lease starts before the check that permits it.
         let mut requests = self.supervisor.list_lease_requests();
-        let has_confirmation = self.refused_leases.has_confirmation.load(Ordering::Relaxed);
+        let has_confirmation = self.join_leases.has_confirmation.load(Ordering::Relaxed);
         let needs_confirmation = !has_confirmation && self.supervisor.may_need_leases();
         if let Some(layout) = self.get_layout().filter(|_| needs_confirmation || !requests.is_empty()) {
             let own_slots = self.list_own_slots(&layout);
@@ -65,11 +65,11 @@ impl Service {
                 requests.extract_if(.., |request| has_confirmation && request.replaces_own_member);
             replacements.for_each(|request| request.grant_lease());
             if (needs_confirmation || !requests.is_empty()) && self.confirm_own_placement(&layout) {
-                self.refused_leases.has_confirmation.store(true, Ordering::Relaxed);
+                self.join_leases.has_confirmation.store(true, Ordering::Relaxed);
                 requests.drain(..).for_each(|request| request.grant_lease());
             }
         }
-        self.refused_leases.set_slots(requests.iter().map(|request| request.id));
+        self.join_leases.set_refused_slots(requests.iter().map(|request| request.id));
     }
 
     fn confirm_own_placement(&self, layout: &Layout) -> bool {
