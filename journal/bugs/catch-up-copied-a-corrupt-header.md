@@ -28,7 +28,9 @@ Three of the four members that supplied a write had corrupt headers, two of them
 
 The vote stays. The oracle accepts a wrong header only if it is byte for byte that of a cell with a bad tag, and its sector is corrupt beyond the fault limit.
 
-Test: `a_corrupt_header_that_catch_up_has_copied_is_never_returned`.
+Marking such a cell invalid instead would be worse: its shard is right, and beyond the fault limit it may be the last one that decodes the sector. The member has no key with which to test a header, so no rule can tell the right one from two equal wrong ones.
+
+Tests: `a_corrupt_header_that_catch_up_has_copied_is_never_returned`, and `catch_up_stores_no_corrupt_header_under_a_valid_tag`, which is expected to fail.
 
 ## Beside members of protocol version 5
 

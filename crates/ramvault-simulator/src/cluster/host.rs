@@ -297,6 +297,11 @@ impl Cluster {
         self.get_member_mut(id).0.table_mut()[sector as usize * cell_bytes..][..cell_bytes].to_vec()
     }
 
+    /// The oracle does not see a change that is made through it.
+    pub fn get_member_memory(&mut self, id: NodeId) -> &mut Member {
+        self.get_member_mut(id).0
+    }
+
     /// Returns the spare and provisional cells of `sector`.
     pub fn copy_log_cells(&mut self, id: NodeId, sector: u32) -> Vec<Vec<u8>> {
         let cells = self.get_member_mut(id).0.iter_log_cells_mut();

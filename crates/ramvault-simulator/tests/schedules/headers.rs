@@ -139,8 +139,7 @@ fn a_tombstone_of_a_recovered_home_is_readable_while_a_further_member_is_dead() 
 }
 
 /// Two of the three copies that reach the laggard are equally corrupt, so no vote can find the right one.
-#[test]
-fn a_corrupt_header_that_catch_up_has_copied_is_never_returned() {
+fn catch_up_beside_corrupt_headers() -> Script {
     let mut script = start_script(Geometry::CACHE);
     let (writer, initial_members) = (script.writer, script.initial_members.clone());
     let outage = script.isolate(&initial_members[12..]);
@@ -157,10 +156,32 @@ fn a_corrupt_header_that_catch_up_has_copied_is_never_returned() {
     script.remove_rule(outage);
     script.run_for(SETTLING_TIME);
     assert_eq!(script.get_status(initial_members[12]).last, script.get_commit(0));
+    script
+}
+
+#[test]
+fn a_corrupt_header_that_catch_up_has_copied_is_never_returned() {
+    let mut script = catch_up_beside_corrupt_headers();
     script.heal();
     script.writer = script.attach(0);
     let [StoredValue::Header(report)] = read_headers(&mut script, &[SECTOR])[..] else { panic!("no header") };
     assert_eq!(report.header, create_report(V2).header);
+}
+
+/// `journal/bugs/catch-up-copied-a-corrupt-header.md`
+#[test]
+#[should_panic(expected = "the laggard has copied a corrupt header")]
+fn catch_up_stores_no_corrupt_header_under_a_valid_tag() {
+    let mut script = catch_up_beside_corrupt_headers();
+    let [intact_header, copied_header] = [11, 12].map(|slot| {
+        let member = script.initial_members[slot];
+        script.get_member_memory(member).copy_cell_anchor(SectorIndex(SECTOR)).1
+    });
+    assert!(intact_header.is_some());
+    assert!(
+        copied_header.is_none() || copied_header == intact_header,
+        "the laggard has copied a corrupt header"
+    );
 }
 
 #[test]

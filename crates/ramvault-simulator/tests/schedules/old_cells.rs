@@ -1,6 +1,6 @@
 //! No number of old or zeroed cells brings a value back, although their tags are valid or not needed.
 
-use ramvault_protocol::{CellLayout, ShardLocation};
+use ramvault_protocol::{CellLayout, SectorIndex, ShardLocation};
 use ramvault_simulator::ReadValue::{Corrupt, Written};
 use ramvault_simulator::{Corruption, NodeId, ReadValue};
 
@@ -49,6 +49,23 @@ fn old_cells_on_ten_members_do_not_roll_a_sector_back() {
         assert_eq!(read_after_replacing_cells(&mut script, old_cells), Corrupt);
         overwrite_and_resume_service(script);
     }
+}
+
+/// `journal/bugs/old-cell-with-its-counter.md`
+#[test]
+#[should_panic(expected = "has applied 2, but holds version 1 of sector 0")]
+fn an_old_cell_with_its_old_counter_does_not_roll_a_sector_back() {
+    let mut script = Script::start();
+    let (writer, members, sector) = (script.writer, script.initial_members.clone(), SectorIndex(SECTOR));
+    let old_cells = copy_cells(&mut script, &members);
+    let anchors =
+        Vec::from_iter(members.iter().map(|&id| script.get_member_memory(id).copy_cell_anchor(sector)));
+    script.write(writer, SECTOR, V2);
+    script.wait_until_at_rest();
+    for (&member, anchor) in members.iter().zip(anchors) {
+        script.get_member_memory(member).replace_cell_anchor(sector, anchor);
+    }
+    assert_eq!(read_after_replacing_cells(&mut script, old_cells), Corrupt);
 }
 
 /// A member that took the table's counter from the bytes of the provisional cell would accept the old cell again.

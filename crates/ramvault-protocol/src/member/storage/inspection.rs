@@ -119,6 +119,20 @@ impl Member {
         self.storage.labels.mark_unknown(sector);
     }
 
+    /// Returns the counter and the header that anchor the cell of `sector`. Only the enclave's hardware protects them.
+    pub fn copy_cell_anchor(&self, sector: SectorIndex) -> (u64, Option<EncryptedHeader>) {
+        (self.storage.counters[sector.0 as usize], self.storage.headers.get(sector).copied())
+    }
+
+    pub fn replace_cell_anchor(
+        &mut self,
+        sector: SectorIndex,
+        (counter, header): (u64, Option<EncryptedHeader>),
+    ) {
+        self.storage.counters[sector.0 as usize] = counter;
+        self.storage.headers.set(sector, header.as_ref(), true);
+    }
+
     /// Has no effect on a sector without a header.
     pub fn flip_header_bit(&mut self, sector: SectorIndex, bit: usize) {
         let Some(mut header) = self.storage.headers.get(sector).copied() else { return };
