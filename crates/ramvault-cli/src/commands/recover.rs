@@ -88,9 +88,16 @@ fn print_plan(plan: &RecoveryPlan) {
     let hosts = BTreeSet::from_iter(members.flat_map(|member| &member.possible_hosts).map(String::as_str));
     if !hosts.is_empty() {
         eprintln!(
-            "No host saw some of these members exit. Make sure that the machines of {} are off or have rebooted. If \
+            "No host saw some of these members exit. Continue only if the machines of {} are off or have rebooted. If \
              they are only cut off, restore the network instead, which loses nothing.",
             Vec::from_iter(hosts).join(", ")
+        );
+    }
+    if !plan.silent_voter_hosts.is_empty() {
+        eprintln!(
+            "The daemons of {} do not answer, and at least one of their machines runs a remaining voter. Neither stop \
+             nor reboot any of them. If one is only cut off, restore the network first.",
+            Vec::from_iter(plan.silent_voter_hosts.iter().map(String::as_str)).join(", ")
         );
     }
 }

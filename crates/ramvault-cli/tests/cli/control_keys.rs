@@ -270,6 +270,8 @@ fn a_rotation_keeps_a_layout_that_may_be_decided_but_not_one_of_a_single_host() 
             let path = host.directory().get_host_path(&host.name);
             fs::write(path.join("state.json"), &first_layout).unwrap();
             fs::write(path.join("votes.json"), votes.to_string()).unwrap();
+            // Otherwise each host would take the file for a restored one, and recover the others' proposal.
+            fs::remove_file(path.join("votes-stamp.json")).unwrap();
         }
         hosts.iter_mut().for_each(TestHost::start);
         assert_success(cluster.run(&["rotate-key"]));

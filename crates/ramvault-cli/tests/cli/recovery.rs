@@ -1,5 +1,6 @@
 //! Arrays that lose more members than a refill tolerates: by crashes, by reboots, with their machines, or only seemingly.
 
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -299,4 +300,72 @@ fn an_observed_exit_outlasts_a_restart_of_the_daemon() {
         host.start();
     }
     assert_lasting_state(&cluster, HOME, Recoverable);
+}
+
+#[test]
+fn recover_does_not_ask_to_stop_a_silent_host_that_runs_a_voter() {
+    let (cluster, mut hosts) = start_deployment(5, "--grace-seconds=3600");
+    // A host with a standby may run any member that no host reports.
+    let name = cluster.cluster().get_layout().arrays[HOME].standbys[0].host.clone();
+    let index = hosts.iter().position(|host| host.name == name).unwrap();
+    hosts.swap(index, 4);
+    hosts[4].kill_daemon();
+    reboot_hosts(&mut hosts[..2]);
+    let mut advice = String::new();
+    wait_until("`recover` prints its plan", || {
+        advice = String::from_utf8(cluster.run(&["recover", "--all"]).stderr).unwrap();
+        advice.contains("the machines of")
+    });
+    let line = advice.lines().find(|line| line.contains("the machines of")).unwrap();
+    assert!(!line.contains(&name), "{advice}");
+    assert!(advice.contains(&format!("The daemons of {name} do not answer")), "{advice}");
+}
+
+/// Returns a deployment in which the members of two hosts are paused.
+fn start_with_paused_hosts() -> (TestCluster, Vec<TestHost>) {
+    let (cluster, hosts) = start_deployment(7, "--standbys=0");
+    let pids = hosts[..2].iter().flat_map(|host| host.directory().find_enclaves(&host.name).unwrap());
+    pids.for_each(|pid| send_signal(pid, Signal::STOP));
+    cluster.wait_for_status(|status| {
+        let mut peers =
+            status.arrays.iter().flat_map(|array| &array.members).filter(|member| member.is_voter());
+        status.arrays[HOME].count_voters() == 9
+            && peers.all(|member| member.report.connected_members.len() < 10)
+    });
+    (cluster, hosts)
+}
+
+#[test]
+fn recover_keeps_paused_members_whose_hosts_answer_late() {
+    let (cluster, hosts) = start_with_paused_hosts();
+    hosts[..2].iter().for_each(|host| send_signal(host.pid(), Signal::STOP));
+    let (plan, refusals) = std::thread::scope(|scope| {
+        let planner = scope.spawn(|| cluster.cluster().plan_recovery(Some(HOME)).unwrap());
+        // Longer than a status waits for a host.
+        std::thread::sleep(Duration::from_millis(2500));
+        hosts[..2].iter().for_each(|host| send_signal(host.pid(), Signal::CONT));
+        planner.join().unwrap()
+    });
+    assert!(plan.arrays.is_empty(), "`recover` would give up paused members");
+    assert!(refusals[0].contains("runs it as process"), "{refusals:?}");
+}
+
+#[test]
+fn recover_keeps_paused_members_whose_hosts_fall_silent_after_reporting_them() {
+    let (cluster, mut hosts) = start_with_paused_hosts();
+    let pids = hide_hosts(&mut hosts[..2]);
+    let (plan, _) = cluster.cluster().plan_recovery(Some(HOME)).unwrap();
+    assert!(!pids.is_empty() && !plan.arrays.is_empty());
+    hosts[..2].iter_mut().for_each(TestHost::start);
+    cluster.wait_for_status(|status| status.hosts.iter().all(|host| host.error.is_none()));
+    // The second round follows one in which both hosts have reported their members.
+    let (round_count, hosts) = (Cell::new(0), RefCell::new(hosts));
+    let stop_daemons = |_: &str, _, _| {
+        if round_count.replace(round_count.get() + 1) == 1 {
+            hosts.borrow_mut()[..2].iter_mut().for_each(TestHost::kill_daemon);
+        }
+    };
+    let result = cluster.cluster().recover_arrays(&plan, Duration::from_secs(15), &stop_daemons);
+    let error = result.expect_err("`recover` gave up members that it had seen alive");
+    assert!(error.to_string().contains("runs it as process"), "{error}");
 }

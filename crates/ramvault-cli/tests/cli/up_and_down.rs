@@ -5,7 +5,7 @@ mod new_signers;
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
-use std::process::Output;
+use std::process::{Command, Output};
 
 use crate::support::deployment::TestDeployment;
 use crate::support::{
@@ -224,6 +224,30 @@ fn down_in_a_copy_that_does_not_name_one_volume_erases_nothing() {
 }
 
 #[test]
+fn down_in_the_directory_of_an_erased_volume_leaves_the_next_one() {
+    let (old, _hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    let directory = tempfile::tempdir().unwrap();
+    assert_success(old.run(&["down", "--yes"]));
+    assert_success(
+        Command::new("cp").arg("-rpT").args([old.directory(), directory.path()]).output().unwrap(),
+    );
+    assert_success(create_command("create", directory.path()).args(SMALL_VOLUME).output().unwrap());
+    let new = TestCluster::adopt(directory);
+    assert_success(new.write_sector(7, b"marker"));
+    assert_refusal(old.run(&["status"]), "has no volume");
+    assert_success(old.run(&["down", "--yes", "--force"]));
+    assert_marker(&new);
+
+    // Release 0.4.0 leaves no such file, so `status` saves the layout of the next volume.
+    fs::remove_file(old.directory().join("volume.json")).unwrap();
+    old.run(&["status"]);
+    let name = new.get_status().volume;
+    assert_refusal(old.run(&["down", "--yes", "--force"]), &format!("Pass --volume {name}"));
+    assert_marker(&new);
+    assert_success(old.run(&["down", "--yes", "--volume", &name]));
+}
+
+#[test]
 fn down_leaves_the_enclaves_and_files_of_a_directory_that_had_its_path() {
     let (erased, serving) = (TestCluster::start(1, 64), start_with_marker());
     let exchange_directories = || {
@@ -263,7 +287,7 @@ fn down_keeps_the_credential_of_enclaves_that_their_hosts_do_not_find() {
 #[test]
 fn down_erases_nothing_if_a_signer_attaches_after_its_check() {
     let cluster = TestCluster::start(1, 64);
-    let copy = copy_files(&cluster, &["keys/control.key", "keys/control.pub", "layout.json"]);
+    let copy = copy_files(&cluster, &["keys/control.key", "keys/control.pub", "layout.json", "credential"]);
     let host_address = cluster.cluster().deployment().hosts[0].address.clone();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let deployment = fs::read_to_string(cluster.directory().join("hosts.toml")).unwrap();

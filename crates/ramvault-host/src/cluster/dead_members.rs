@@ -1,13 +1,21 @@
 //! The operator's declaration that members are dead, for candidates that cannot fill while a record lists them.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ramvault::Geometry;
 
-use super::{Cluster, POLL_INTERVAL};
-use crate::control::{ChangeRequest, HostReport, Request};
+use super::{Cluster, POLL_INTERVAL, is_reachable};
+use crate::control::{ChangeRequest, HostReport, Request, query_hosts};
 use crate::{ArrayState, ArrayStatus, ClusterStatus, SlotId, SlotStatus};
+
+/// A paused enclave delays its host's report by a second, with which a distant or busy host misses a status.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// By host, the enclaves that it has last reported to this command. Its later silence does not end them.
+#[derive(Clone, Default)]
+pub(super) struct LastReports(BTreeMap<String, Vec<SlotStatus>>);
 
 impl Cluster {
     /// Has blank enclaves replace the present members of `slots`, and returns once the array has admitted them or is lost.
@@ -16,7 +24,7 @@ impl Cluster {
         let (start, status, layout) = (Instant::now(), self.get_status(), self.get_layout());
         status.check_releases()?;
         self.check_standby_hosts(&layout, &status)?;
-        let answers = self.collect_slot_answers(&status)?;
+        let answers = self.collect_slot_answers(&status, &mut LastReports::default())?;
         let (arrays, mut declarations) = (self.get_volume()?.arrays, Vec::new());
         let resolve_slot = |id: &SlotId| {
             let resolved = arrays.clone().nth(id.array).map(|array| SlotId { array, ..*id });
@@ -65,13 +73,26 @@ impl Cluster {
         Ok(())
     }
 
-    /// Returns every slot of the hosts that have answered in `status`, which keeps only one answer per slot.
-    pub(super) fn collect_slot_answers(&self, status: &ClusterStatus) -> Result<Vec<SlotStatus>> {
-        let reports = self.hosts.run_on_hosts(
-            |host| status.hosts.iter().any(|other| other.name == host.name && other.error.is_none()),
-            |client| client.send_request::<HostReport>(Request::GetStatus { known_generation: u64::MAX }),
-        )?;
-        Ok(reports.into_iter().flat_map(|report| report.slots).collect())
+    /// Asks every host for all its slots, of which `status` keeps only one answer each. For a host that is silent, it
+    /// returns those of `reports`.
+    pub(super) fn collect_slot_answers(
+        &self,
+        status: &ClusterStatus,
+        reports: &mut LastReports,
+    ) -> Result<Vec<SlotStatus>> {
+        let clients = self.hosts.create_clients(|_| true);
+        let names = Vec::from_iter(clients.iter().map(|client| client.host.name.clone()));
+        let results = query_hosts(clients, REPORT_TIMEOUT, |client| {
+            client.send_request::<HostReport>(Request::GetStatus { known_generation: u64::MAX })
+        });
+        for (name, result) in names.into_iter().zip(results) {
+            match result {
+                Ok(report) => drop(reports.0.insert(name, report.slots)),
+                Err(error) if is_reachable(status, &name) => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(reports.0.values().flatten().cloned().collect())
     }
 }
 

@@ -59,9 +59,10 @@ impl Cluster {
         }
         let path = directory.get_deployment_path();
         let layout = if path.exists() && !Deployment::load(&path)?.local {
-            erase_on_hosts(directory, is_forced, matches!(scope, EraseScope::LostVolume))?
+            let layout = erase_on_hosts(directory, scope, is_forced)?;
+            layout.inspect(|layout| record_erased_volume(directory, layout.volume_id))
         } else {
-            erase_local_cluster(directory, is_forced)?
+            erase_local_cluster(directory, scope, is_forced)?
         };
         directory.remove_volume_files(layout.as_ref().map(|layout| layout.volume_id))?;
         directory.remove_executables()?;
@@ -69,8 +70,17 @@ impl Cluster {
     }
 }
 
+/// Keeps the directory from taking the layout of the next volume on its hosts. A full disk must not stop an erasure.
+fn record_erased_volume(directory: &ClusterDirectory, id: ArrayId) {
+    directory.save_volume_id(Some(id)).ok();
+}
+
 /// Returns the layout of the erased volume.
-fn erase_local_cluster(directory: &ClusterDirectory, is_forced: bool) -> Result<Option<Arc<Layout>>> {
+fn erase_local_cluster(
+    directory: &ClusterDirectory,
+    scope: &EraseScope,
+    is_forced: bool,
+) -> Result<Option<Arc<Layout>>> {
     let mut layout = directory.find_local_layout().map(Arc::new);
     if directory.is_local_host_alive()? {
         ensure!(
@@ -78,7 +88,7 @@ fn erase_local_cluster(directory: &ClusterDirectory, is_forced: bool) -> Result<
             "the host of {} runs, but hosts.toml is missing; end the `ramvault host` process, and run `down` again",
             directory.path().display()
         );
-        layout = erase_on_hosts(directory, is_forced, false)?;
+        layout = erase_on_hosts(directory, scope, is_forced)?;
         wait_for_local_host_exit(directory)?;
     }
     let volume = directory.identify_local_volume(layout.as_deref());
@@ -134,8 +144,8 @@ fn stop_local_host(directory: &ClusterDirectory, layout: &Layout) -> Result<()> 
 /// Returns the layout of the erased volume.
 fn erase_on_hosts(
     directory: &ClusterDirectory,
+    scope: &EraseScope,
     is_forced: bool,
-    is_lost: bool,
 ) -> Result<Option<Arc<Layout>>> {
     let mut hosts = HostSet::load(directory, None)?;
     hosts.keyring.select_key(Access::Change)?;
@@ -144,6 +154,14 @@ fn erase_on_hosts(
         hosts.erase_hosts(Vec::new(), None)?;
         return Ok(None);
     };
+    // Any command saves the layout of whatever volume the hosts serve, so `layout.json` names none.
+    ensure!(
+        !matches!(scope, EraseScope::DirectoryVolume) || hosts.is_own_volume(layout.volume_id)?,
+        "the hosts serve volume {name}, and {} does not have its credential; nothing was erased. Pass --volume {name} \
+         if that is the volume to erase",
+        directory.path().display(),
+        name = VolumeId(layout.volume_id)
+    );
     hosts.volume_id = Some(layout.volume_id);
     let (volume, entry) = (VolumeIdentity::from_layout(&layout), layout.list_volumes().remove(0));
     let cluster = Cluster::new(hosts, Arc::new(layout));
@@ -163,7 +181,7 @@ fn erase_on_hosts(
     max_epoch.map_or(Ok(()), |epoch| cluster.wipe_unused_cache(&entry, epoch))?;
     cluster.hosts.erase_hosts(volume.list_array_ids(), max_epoch)?;
     ensure!(
-        is_lost || unlisted_hosts.is_empty(),
+        matches!(scope, EraseScope::LostVolume) || unlisted_hosts.is_empty(),
         "hosts {unlisted_hosts:?} were not erased, because they are not in hosts.toml; list them and run `down` \
          again. If they are gone for good, delete {} instead",
         directory.get_layout_path().display()
@@ -210,8 +228,13 @@ fn check_volume_is_unused(cluster: &Cluster, entry: &VolumeEntry) -> Result<Epoc
 }
 
 impl HostSet {
-    /// Returns the layout of the volume that the directory stands for. The directory must name it by a layout, by
-    /// its credential or by its local host's lock, so that a copied `hosts.toml` and key erase nothing by accident.
+    /// Returns whether the directory names the volume, by its credential or by its local host's lock.
+    fn is_own_volume(&self, volume_id: ArrayId) -> Result<bool> {
+        Ok(self.directory.find_credential_id() == Some(volume_id)
+            || (self.deployment.local && self.directory.is_local_lock_file_held()?))
+    }
+
+    /// Returns the directory's layout, or else that of its own volume from the hosts.
     fn find_erased_layout(&self) -> Result<Option<Layout>> {
         let is_local = self.deployment.local;
         let saved = if is_local {
@@ -231,7 +254,7 @@ impl HostSet {
                 VolumeId(credential_id)
             );
         }
-        let is_own = |volume_id: ArrayId| has_own_host || credential_id == Some(volume_id);
+        let is_own = |volume_id| self.is_own_volume(volume_id).unwrap_or(false);
         Ok(saved.or_else(|| {
             let layouts = self.query_layouts().into_iter();
             layouts

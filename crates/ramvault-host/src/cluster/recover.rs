@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use ramvault_protocol::{PrefillKind, RecoverOrder};
 use ramvault_transport::MAX_SESSION_SILENCE;
 
-use super::dead_members::{check_no_enclave, check_no_session};
+use super::dead_members::{LastReports, check_no_enclave, check_no_session};
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
 use crate::control::{Access, ChangeRequest, Request, query_hosts};
 use crate::status::Presence;
@@ -24,6 +24,9 @@ pub struct RecoveryPlan {
     pub arrays: BTreeMap<usize, ArrayRecovery>,
     /// The new host of each slot whose own host can start no enclave.
     pub targets: BTreeMap<SlotId, String>,
+    /// The hosts that do not answer, but may run a member that does answer its peers.
+    pub silent_voter_hosts: BTreeSet<String>,
+    reports: LastReports,
 }
 
 pub struct ArrayRecovery {
@@ -58,39 +61,47 @@ impl Cluster {
                 array_count - 1
             );
         }
+        let mut reports = LastReports::default();
         loop {
-            let status = self.get_status();
+            // One attempt can take longer than the timeout, while it waits for dead hosts.
+            let (elapsed, status) = (start.elapsed(), self.get_status());
             status.check_releases()?;
             let mut planned_status = status.clone();
             let (answers, mut layout) =
-                (self.collect_slot_answers(&status)?, Layout::clone(&self.get_layout()));
+                (self.collect_slot_answers(&status, &mut reports)?, Layout::clone(&self.get_layout()));
             self.check_standby_hosts(&layout, &status)?;
-            let (mut plan, mut refusals) =
-                (RecoveryPlan { first_array, arrays: BTreeMap::new(), targets: BTreeMap::new() }, Vec::new());
-            let mut timeout = PLAN_TIMEOUT;
+            let mut plan = RecoveryPlan {
+                first_array,
+                arrays: BTreeMap::new(),
+                targets: BTreeMap::new(),
+                silent_voter_hosts: list_silent_voter_hosts(&layout, &status),
+                reports: reports.clone(),
+            };
+            let (mut refusals, mut timeout) = (Vec::new(), PLAN_TIMEOUT);
             for index in array.map_or(arrays.clone(), |index| first_array + index..first_array + index + 1) {
                 if status.arrays[index].state <= ArrayState::Degraded {
                     continue;
                 }
-                let result = plan_array(&layout, &status, &answers, index).and_then(|recovery| {
-                    check_dead_members(&recovery, &status.arrays[index], &answers)
-                        .inspect_err(|_| timeout = PLAN_TIMEOUT + MAX_SESSION_SILENCE)?;
-                    plan.targets.extend(self.place_joiners(
-                        &mut layout,
-                        &mut planned_status,
-                        index,
-                        &plan.targets,
-                    )?);
-                    plan.arrays.insert(index, recovery);
-                    Ok(())
-                });
+                let result = plan_array(&layout, &status, &answers, &plan.silent_voter_hosts, index)
+                    .and_then(|recovery| {
+                        check_dead_members(&recovery, &status.arrays[index], &answers)
+                            .inspect_err(|_| timeout = PLAN_TIMEOUT + MAX_SESSION_SILENCE)?;
+                        plan.targets.extend(self.place_joiners(
+                            &mut layout,
+                            &mut planned_status,
+                            index,
+                            &plan.targets,
+                        )?);
+                        plan.arrays.insert(index, recovery);
+                        Ok(())
+                    });
                 refusals.extend(
                     result
                         .err()
                         .map(|error| format!("cannot recover array {}: {error:#}", index - first_array)),
                 );
             }
-            if refusals.is_empty() || start.elapsed() >= timeout {
+            if refusals.is_empty() || elapsed >= timeout {
                 return Ok((plan, refusals));
             }
             std::thread::sleep(POLL_INTERVAL);
@@ -106,6 +117,7 @@ impl Cluster {
     ) -> Result<ClusterStatus> {
         let (start, mut refusal_reason, mut started_arrays) =
             (Instant::now(), String::new(), BTreeSet::new());
+        let mut reports = plan.reports.clone();
         loop {
             let status = self.get_status();
             let pending = Vec::from_iter(
@@ -128,7 +140,7 @@ impl Cluster {
                 percent,
                 100 * plan.arrays.len() as u64,
             );
-            let (arrays, refusal) = self.recheck_plan(plan, &status);
+            let (arrays, refusal) = self.recheck_plan(plan, &status, &mut reports);
             refusal_reason = refusal.map_or(String::new(), |error| format!(": {error:#}"));
             let mut targets = plan.targets.clone();
             targets.retain(|id, _| arrays.contains(&id.array) && !started_arrays.contains(&id.array));
@@ -217,8 +229,9 @@ impl Cluster {
         &self,
         plan: &RecoveryPlan,
         status: &ClusterStatus,
+        reports: &mut LastReports,
     ) -> (BTreeSet<usize>, Option<anyhow::Error>) {
-        let answers = match self.collect_slot_answers(status) {
+        let answers = match self.collect_slot_answers(status, reports) {
             Ok(answers) => answers,
             Err(error) => return (BTreeSet::new(), Some(error)),
         };
@@ -263,10 +276,29 @@ fn check_dead_members(recovery: &ArrayRecovery, array: &ArrayStatus, answers: &[
     silent_members.try_for_each(|member| check_no_session(array, member.get_id()))
 }
 
+/// Covers all volumes. No host reports such a member, so it may be wherever its slot may vote.
+fn list_silent_voter_hosts(layout: &Layout, status: &ClusterStatus) -> BTreeSet<String> {
+    let has_voter = |name: &&String| {
+        status.iter_members().filter(|member| member.holds_slot() && !member.has_answered()).any(|member| {
+            let array = &status.arrays[member.array];
+            // An array's first members, of segment 0, did not start on standbys.
+            let may_be_displaced = array.find_join_segment(member.slot) > Some(0)
+                || array.lists_abandoned_member(member.slot, layout.get_member(member.get_id()));
+            match may_be_displaced {
+                true => array.slot_hosts.list_slots(|host| host == *name).contains(&member.slot),
+                false => member.host == **name,
+            }
+        })
+    };
+    let silent_hosts = status.hosts.iter().filter(|host| host.error.is_some());
+    silent_hosts.map(|host| &host.name).filter(has_voter).cloned().collect()
+}
+
 fn plan_array(
     layout: &Layout,
     status: &ClusterStatus,
     answers: &[SlotStatus],
+    silent_voter_hosts: &BTreeSet<String>,
     index: usize,
 ) -> Result<ArrayRecovery> {
     let array = &status.arrays[index];
@@ -278,7 +310,7 @@ fn plan_array(
     );
     status.check_majority_seal(index)?;
     let voters = answers.iter().filter(|answer| answer.is_voter());
-    let voter_hosts = BTreeSet::from_iter(voters.map(|voter| &voter.host));
+    let voter_hosts = BTreeSet::from_iter(voters.map(|voter| &voter.host).chain(silent_voter_hosts));
     let mut dead_members = Vec::new();
     for member in array.members.iter().filter(|member| !member.holds_slot()) {
         let Some(join_segment) = array.find_join_segment(member.slot) else { continue };

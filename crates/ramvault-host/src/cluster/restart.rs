@@ -215,10 +215,12 @@ fn find_shortage(status: &ClusterStatus, name: &str, margins: &BTreeMap<usize, u
             member.counts_toward_margin() && !member.is_healthy() && !own_slots.contains(&member.slot)
         });
         let tolerance = array.get_tolerance_without(|host| host == name) + exempt.count() as i32;
-        let blocker = others.find(|member| !member.counts_toward_margin())?;
+        let blocker =
+            others.find(|member| !member.counts_toward_margin() || array.is_cut_off_from_signer(member))?;
+        let state = if blocker.counts_toward_margin() { "has no session with the signer" } else { "is down" };
         (is_affected && tolerance < margin.into()).then(|| {
             format!(
-                "array {index} lacks the margin of {margin} while its slot {} on host {} is down",
+                "array {index} lacks the margin of {margin} while its slot {} on host {} {state}",
                 blocker.slot, blocker.host
             )
         })

@@ -115,11 +115,20 @@ impl ArrayStatus {
         self.find_join_segment(slot).is_some_and(|segment| Some(segment) <= planned.abandoned_join_segment)
     }
 
-    /// Returns the `loss_tolerance` that remains without the hosts for which `is_lost` is true.
+    /// Returns whether most members have a session with the signer, and `member` reports none.
+    pub(crate) fn is_cut_off_from_signer(&self, member: &SlotStatus) -> bool {
+        let connected_count = self.members.iter().filter(|other| other.report.is_signer_connected).count();
+        2 * connected_count > self.members.len()
+            && member.has_answered()
+            && !member.report.is_signer_connected
+    }
+
+    /// Returns the `loss_tolerance` that remains for the signer without the hosts for which `is_lost` is true.
     pub fn get_tolerance_without(&self, is_lost: impl Fn(&str) -> bool) -> i32 {
         let slots = self.slot_hosts.list_slots(is_lost);
-        let lost_voters =
-            self.members.iter().filter(|member| member.is_healthy() && slots.contains(&member.slot));
+        let lost_voters = self.members.iter().filter(|member| {
+            member.is_healthy() && (slots.contains(&member.slot) || self.is_cut_off_from_signer(member))
+        });
         self.loss_tolerance - lost_voters.count() as i32
     }
 }

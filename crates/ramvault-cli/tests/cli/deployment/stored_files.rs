@@ -171,7 +171,8 @@ fn down_for_no_volume_or_an_earlier_one_does_not_keep_a_reinstalled_host_from_it
     for file in ["hosts.toml", "keys/control.key"] {
         fs::copy(cluster.directory().join(file), stale_directory.path().join(file)).unwrap();
     }
-    let run_down = || create_command("down", stale_directory.path()).args(["--yes", "--force"]).output();
+    let run_down =
+        || create_command("down", stale_directory.path()).args(["--yes", "--force", "--all"]).output();
     assert_refusal(run_down().unwrap(), "host h4");
     fs::write(stale_directory.path().join("layout.json"), erased_layout).unwrap();
     assert_refusal(run_down().unwrap(), "host h4");

@@ -180,3 +180,12 @@ fn down_removes_what_an_interrupted_addition_has_left() {
     assert!(hosts.iter().all(|host| host.count_enclaves() <= 3));
     load.verify_with(|| first.attach());
 }
+
+#[test]
+fn down_does_not_follow_a_credential_that_was_delivered_to_the_first_directory() {
+    let (first, _hosts) = start_deployment(&[]);
+    let second = add_volume(&first, &SIZE);
+    std::fs::copy(second.directory().join("credential"), first.directory().join("credential")).unwrap();
+    assert_refusal(first.run(&["down", "--yes"]), "Pass --volume");
+    assert_success(second.write_sector(1, b"second"));
+}

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use ramvault_protocol::{ArrayId, Epoch};
 
 use super::{
-    EraseScope, Erasure, check_unlisted_hosts, check_volume_is_unused, confirm_erasure, stop_local_host,
+    EraseScope, Erasure, check_unlisted_hosts, check_volume_is_unused, confirm_erasure, record_erased_volume,
+    stop_local_host,
 };
 use crate::cluster::commit::{CONFLICT_MESSAGE, has_volume_on_hosts};
 use crate::cluster::{Cluster, HostSet, is_reachable, load_layout};
@@ -123,9 +124,10 @@ impl Cluster {
         let (selection, path) = (*self.hosts.selection.lock(), self.directory().path().display());
         let id = selection.get_named_id();
         ensure!(
-            selection.file.is_some() || id.is_some_and(|id| self.get_layout().find_volume(id).is_some()),
-            "the deployment has had several volumes, and neither a credential nor volume.json in {path} names one of \
-             them; nothing was erased. Pass --volume with a name from `ramvault status`"
+            // An added volume's directory has `volume.json`, so its credential is only a delivered copy here.
+            selection.file.is_some() || id == Some(self.get_layout().volume_id),
+            "the deployment has had several volumes, and {path} has neither volume.json nor the credential of the \
+             first; nothing was erased. Pass --volume with a name from `ramvault status`"
         );
         ensure!(
             selection.credential_id.is_none() || selection.credential_id == id,
@@ -211,7 +213,11 @@ impl Cluster {
         }
         confirm_erasure(&VolumeIdentity::from_layout(&layout), directory)?;
         let mut erased_ids = layout.list_volumes().into_iter().filter(is_erased).map(|volume| volume.id);
-        let credential_id = self.hosts.selection.lock().credential_id;
+        let selection = *self.hosts.selection.lock();
+        if selection.file.is_none() && !self.deployment().local {
+            selection.select_id(&layout).into_iter().for_each(|id| record_erased_volume(directory, id));
+        }
+        let credential_id = selection.credential_id;
         directory.remove_executables()?;
         directory.remove_volume_files(erased_ids.find(|&id| Some(id) == credential_id))?;
         Ok(Erasure::Deployment)

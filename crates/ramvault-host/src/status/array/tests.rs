@@ -193,3 +193,14 @@ fn a_peer_answer_for_a_slot_beyond_the_array_is_ignored() {
     let seen = Observations { peer_answers: [13, 255].map(create_answer).into(), ..Default::default() };
     assert_eq!(derive_status(&members, &seen).state, ArrayState::Healthy);
 }
+
+#[test]
+fn a_voter_without_the_signers_session_counts_as_down_for_a_restart() {
+    let mut members = create_members();
+    members[3..].iter_mut().for_each(|member| member.report.is_signer_connected = true);
+    let mut status = derive_status(&members, &Observations::default());
+    members.iter().for_each(|member| {
+        status.slot_hosts.add_host(member.slot, &member.host, crate::status::Presence::Member)
+    });
+    assert_eq!(["0", "4"].map(|name| status.get_tolerance_without(|host| host == name)), [0, -1]);
+}
