@@ -186,6 +186,11 @@ impl Worker {
                 self.load_chain(&mut catalog, may_start_full).map(|chain| (catalog, chain))
             })
             .inspect_err(|_| shared.status.lock().record_damage())?;
+        // The references of a new chain would skip an unfinished full backup, which may also end the damage.
+        if chain.is_none() && !is_background_idle {
+            self.join_background_thread();
+            return self.write_next_backup(may_start_full);
+        }
 
         let snapshot_time = Instant::now();
         // A silent home must delay only its own sectors.
@@ -285,11 +290,17 @@ impl Worker {
     }
 
     fn is_background_idle(&mut self) -> bool {
-        if let Some(thread) = self.background_thread.take_if(|thread| thread.is_finished()) {
+        if self.background_thread.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.join_background_thread();
+        }
+        self.background_thread.is_none()
+    }
+
+    fn join_background_thread(&mut self) {
+        if let Some(thread) = self.background_thread.take() {
             let delay = if thread.join().unwrap_or(false) { 0 } else { FULL_RETRY_INTERVAL_COUNT };
             self.next_full_interval = self.interval_count + delay;
         }
-        self.background_thread.is_none()
     }
 
     /// The size rule bounds what a restore reads to twice the volume, and so the disk space.

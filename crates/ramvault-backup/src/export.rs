@@ -1,5 +1,7 @@
 //! Takes a snapshot of an attached volume, and writes it as the next backup.
 
+use std::sync::Arc;
+
 use ramvault::{
     ManifestSigningKey, SECTOR_BYTES, Scan, ScanItem, ScanValue, SectorState, Snapshot, Version, Volume,
     block_on,
@@ -104,6 +106,15 @@ pub(crate) fn load_continuable_chain(
     }
 }
 
+impl Catalog {
+    /// Returns the parent of the next increment of `chain`, and the `extra_sectors` of its scan by a signer of `epoch`.
+    pub fn plan_increment(&mut self, chain: &Chain, epoch: u32) -> (Arc<Backup>, Vec<u64>) {
+        let parent = self.find_parent(chain);
+        let retried_sectors = list_retried_sectors(chain, &parent, epoch);
+        (parent, retried_sectors)
+    }
+}
+
 /// An open snapshot, and the backup that it will become.
 pub(crate) struct Export {
     scan: Scan,
@@ -124,8 +135,7 @@ impl Export {
         let Some(chain) = chain else {
             return Self::from_snapshot(snapshot, key, catalog, Position::NewChain, &[], options);
         };
-        let parent = catalog.find_parent(chain);
-        let retried_sectors = list_retried_sectors(chain, &parent, snapshot.version().epoch);
+        let (parent, retried_sectors) = catalog.plan_increment(chain, snapshot.version().epoch);
         Self::from_snapshot(snapshot, key, catalog, Position::IncrementOf(&parent), &retried_sectors, options)
     }
 

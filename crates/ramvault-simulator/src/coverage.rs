@@ -22,11 +22,11 @@ pub struct Coverage(BTreeMap<&'static str, u64>);
 
 impl Coverage {
     /// A sweep must reach each of `names`.
-    pub(super) fn from_names(names: &[&'static str]) -> Self {
+    pub fn from_names(names: &[&'static str]) -> Self {
         Self(names.iter().map(|&name| (name, 0)).collect())
     }
 
-    pub(super) fn add(&mut self, name: &'static str, count: u64) {
+    pub fn add(&mut self, name: &'static str, count: u64) {
         *self.0.entry(name).or_default() += count;
     }
 

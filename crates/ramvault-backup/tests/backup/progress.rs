@@ -255,3 +255,24 @@ fn one_read_error_starts_no_new_chain() {
     backups.stop().unwrap();
     assert_eq!(store.list_entries(), ["1-full", "2-incremental"]);
 }
+
+/// The references of a new chain would skip the unfinished full backup, and retention would then delete it.
+#[test]
+fn no_new_chain_starts_beside_an_unfinished_full_backup() {
+    const SECTOR_COUNT: u64 = 8_192;
+    let cluster = TestVolume::start(SECTOR_COUNT);
+    let (volume, store) = (attach_volume(&cluster), Store::with_key(cluster.credential.get_manifest_key()));
+    overwrite_sectors(&volume, SECTOR_COUNT);
+    let mut old_full = export_backup(&volume, &create_options(&store), true, drop).unwrap();
+    old_full.manifest.unix_time_ms = 0;
+    fs::write(old_full.path.join("manifest"), old_full.manifest.encode(&store.key)).unwrap();
+    let options = BackupOptions { interval: Duration::from_millis(1), ..create_options(&store) };
+    let backups = BackupLoop::start(&volume, options).unwrap();
+    // The full backup is due after the first increment.
+    wait_until(|| backups.get_status().backup_count > 0);
+    fs::rename(&old_full.path, store.directory.path().join("removed")).unwrap();
+    wait_until(|| backups.get_status().full_count > 0);
+    wait_for_backups(&backups, 2);
+    backups.stop().unwrap();
+    assert_eq!(list_full_names(&store), ["2-full"]);
+}
