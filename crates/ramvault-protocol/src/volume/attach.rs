@@ -247,7 +247,7 @@ impl<C> VolumeState<C> {
         self.commands.retain(|&(array, _)| is_kept(array));
         let stopped_arrays = (0..self.arrays.len()).filter(|&array| !is_kept(array));
         self.commands.extend(stopped_arrays.map(|array| (array, ArrayCommand::Stop)));
-        (self.quorum_check, self.evicted_entry_count) = (None, 0);
+        (self.quorum_check, self.refusing_array_count, self.evicted_entry_count) = (None, 0, 0);
         self.is_confirmation_requested = false;
         self.expiry_deadline = None;
     }

@@ -53,6 +53,10 @@ impl<C> VolumeState<C> {
         if let Some(fenced_values) = &self.fenced_values {
             return fenced_values.count_kept_bodies();
         }
+        // The driver asks in every iteration, which must not visit every array.
+        if self.quorum_check.is_none() && self.refusing_array_count == 0 && self.get_unrestored_count() == 0 {
+            return 0;
+        }
         let get_token = |array: usize| self.quorum_check.as_ref().map_or(0, |check| check.tokens[array]);
         let arrays = (0..self.arrays.len()).filter(|&array| self.may_have_only_copy(array, get_token(array)));
         arrays.map(|array| self.sectors.get_body_count(array) as u64).sum()

@@ -95,6 +95,8 @@ pub struct VolumeState<C> {
     pub(super) scans: HeaderScans,
     pub(super) line_copies: LineCopies,
     pub(super) quorum_check: Option<QuorumCheck>,
+    /// The arrays with `is_refusing`.
+    pub(super) refusing_array_count: usize,
     /// The sum over the homes' `evicted_entries`.
     pub(super) evicted_entry_count: usize,
     pub(super) fenced_values: Option<Box<FencedValues>>,
@@ -158,6 +160,7 @@ impl<C> VolumeState<C> {
             scans: HeaderScans::default(),
             line_copies: LineCopies::default(),
             quorum_check: None,
+            refusing_array_count: 0,
             evicted_entry_count: 0,
             fenced_values: None,
             lost_headers: BTreeMap::new(),
@@ -287,6 +290,8 @@ impl<C> VolumeState<C> {
                 let state = &mut self.arrays[array];
                 let was_refusing = state.is_refusing;
                 state.is_refusing = state.is_attached && availability.is_err();
+                self.refusing_array_count += usize::from(state.is_refusing);
+                self.refusing_array_count -= usize::from(was_refusing);
                 state.unavailability = availability.err();
                 state.restart_silence(self.now);
                 if state.is_refusing != was_refusing {
