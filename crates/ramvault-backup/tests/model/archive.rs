@@ -12,12 +12,11 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::history::{Item, Value};
+use crate::history::{Item, ScanResult, Value};
 use crate::run::CAPACITY;
 
 pub struct ModelBackup {
-    /// What the signer's scan returned, by sector.
-    pub items: BTreeMap<u64, Item>,
+    pub scan: ScanResult,
     pub recipient_index: usize,
     pub has_parallel_increments: bool,
     pub condition: Condition,
@@ -89,8 +88,11 @@ impl Archive {
     /// Searches the backups that satisfy `is_selected`, whether or not their files exist.
     pub fn find_last_state(&self, sector: u64, is_selected: impl Fn(&ModelBackup) -> bool) -> LastState {
         let mut later_unknown_version = None;
-        for (&name, backup) in self.backups.iter().rev().filter(|(_, backup)| is_selected(backup)) {
-            let version = match backup.items.get(&sector) {
+        let backups = self.backups.iter().rev().filter(|(_, backup)| is_selected(backup));
+        for (name, items) in backups
+            .flat_map(|(&name, backup)| [(name, &backup.scan.items), (name, &backup.scan.committed_items)])
+        {
+            let version = match items.get(&sector) {
                 None => continue,
                 Some(ScanValue::Lost(version)) => version.unwrap_or_default(),
                 Some(ScanValue::Missing) => Version::UNWRITTEN,
@@ -103,7 +105,7 @@ impl Archive {
 
     /// Returns the newest item of `sector` in any backup.
     pub fn find_newest_item(&self, sector: u64) -> Option<&Item> {
-        self.backups.values().rev().find_map(|backup| backup.items.get(&sector))
+        self.backups.values().rev().find_map(|backup| backup.scan.items.get(&sector))
     }
 
     /// Reads every sector, and compares it with its last backed-up state. Returns `None` after a justified refusal.
@@ -127,7 +129,7 @@ impl Archive {
                 let oldest_name =
                     states.iter().map(|state| state.item.as_ref().map(|&(name, _)| name)).min().flatten();
                 let is_chain_start = |name: &&BackupName| name.is_full && Some(**name) <= oldest_name;
-                let first_name = self.backups.iter().filter(|(_, backup)| !backup.items.is_empty());
+                let first_name = self.backups.iter().filter(|(_, backup)| !backup.scan.items.is_empty());
                 let first_name = first_name.map(|(name, _)| name).rfind(is_chain_start);
                 let is_justified = self.backups.iter().any(|(name, backup)| {
                     Some(name) >= first_name
@@ -251,7 +253,7 @@ impl Archive {
         if !is_newest && !backup.has_parallel_increments {
             return true;
         }
-        (backup.items, backup.condition) = (BTreeMap::new(), Condition::Destroyed);
+        (backup.scan, backup.condition) = (ScanResult::default(), Condition::Destroyed);
         let newest_name = self.open_catalog().list_names().pop();
         self.backups.retain(|&name, _| Some(name) <= newest_name);
         for backup in self

@@ -14,13 +14,14 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::archive::{Archive, Condition, ModelBackup};
-use crate::history::{Item, SectorHistory, Value};
+use crate::history::{Item, ScanResult, SectorHistory, Value};
 use crate::run::{CAPACITY, Run};
 
 const MAX_SCAN_ATTEMPTS: usize = 2;
 
 struct OpenSnapshot {
     id: SnapshotId,
+    is_partial: bool,
     version: Version,
     /// As of its start.
     histories: Vec<SectorHistory>,
@@ -64,25 +65,32 @@ impl Run {
 
     fn start_snapshot(&mut self, command: SnapshotCommand) -> Option<OpenSnapshot> {
         let (id, histories) = (self.create_id(), self.histories.clone());
+        let is_partial = matches!(command, SnapshotCommand::StartPartial);
         let result = self.call_snapshot(id, command);
         self.trace(format_args!("  {result:?}"));
         if let Ok(Outcome::Snapshot(version)) = result {
-            return Some(OpenSnapshot { id, version, histories });
+            return Some(OpenSnapshot { id, is_partial, version, histories });
         }
         self.call_snapshot(id, SnapshotCommand::Release).unwrap();
         None
     }
 
     /// Returns the checked items, unless an array does not answer. Releases the snapshot.
-    fn scan_snapshot(&mut self, snapshot: &OpenSnapshot) -> Option<BTreeMap<u64, Item>> {
-        let (mut items, mut attempt_count) = (BTreeMap::new(), 0);
+    fn scan_snapshot(&mut self, snapshot: &OpenSnapshot) -> Option<ScanResult> {
+        let (mut scan, mut attempt_count) = (ScanResult::default(), 0);
         while attempt_count < MAX_SCAN_ATTEMPTS {
             match self.call_snapshot(snapshot.id, SnapshotCommand::ReadBatch) {
                 Ok(Outcome::ScanBatch(Some(batch))) => {
                     for ScanItem { sector, value } in
                         batch.into_iter().map(|item| item.map_value(|value| Value::from(&value)))
                     {
-                        assert_eq!(items.insert(sector, value), None, "scan: sector {sector} came twice");
+                        let items = match scan.items.get(&sector) {
+                            Some(ScanValue::Lost(_) | ScanValue::Missing) if snapshot.is_partial => {
+                                &mut scan.committed_items
+                            }
+                            _ => &mut scan.items,
+                        };
+                        assert!(items.insert(sector, value).is_none(), "scan: sector {sector} is repeated");
                     }
                 }
                 Ok(Outcome::ScanBatch(None)) => break,
@@ -91,7 +99,7 @@ impl Run {
             }
         }
         self.call_snapshot(snapshot.id, SnapshotCommand::Release).unwrap();
-        for (&sector, item) in &items {
+        for (sector, item) in scan.iter_items() {
             self.trace(format_args!("  sector {sector}: {item:?}"));
             let index = sector as usize;
             match item {
@@ -109,7 +117,7 @@ impl Run {
                 ScanValue::Missing => {}
             }
         }
-        (attempt_count < MAX_SCAN_ATTEMPTS).then_some(items)
+        (attempt_count < MAX_SCAN_ATTEMPTS).then_some(scan)
     }
 
     fn create_backup(&mut self, snapshot: OpenSnapshot, position: Position<'_>) -> OpenBackup {
@@ -124,10 +132,10 @@ impl Run {
     /// Publishes `backup`, unless its scan or the disk fails.
     fn finish_backup(&mut self, backup: OpenBackup) -> Option<Backup> {
         let OpenBackup { snapshot, writer, has_parallel_increments } = backup;
-        let items = self.scan_snapshot(&snapshot)?;
+        let scan = self.scan_snapshot(&snapshot)?;
         let has_write_error = self.random.random_bool(0.04);
         let error = BackupError::Io { path: "part".into(), cause: io::ErrorKind::StorageFull.into() };
-        let records = items.iter().map(|(&sector, item)| {
+        let records = scan.iter_items().map(|(sector, item)| {
             Ok(ScanItem { sector, value: item.clone() }.map_value(|value| {
                 Sector::from_backup(value.version, value.id.map(u64::to_le_bytes).as_ref().map(|id| &id[..]))
                     .unwrap()
@@ -139,12 +147,13 @@ impl Run {
         let backup = result.ok()?;
         let name = backup.manifest.get_name();
         self.trace(format_args!("  published {name}"));
+        self.coverage.add("value beneath an open write", scan.committed_items.len() as u64);
         self.coverage.add("erased item", backup.manifest.counts.erased_count);
         self.coverage.add("backup beside a full backup", self.open_full.is_some().into());
 
         let recipient_index = self.recipients.len() - 1;
         let archive = self.get_archive();
-        for sector in (0..CAPACITY).filter(|sector| !items.contains_key(sector)) {
+        for sector in (0..CAPACITY).filter(|sector| !scan.items.contains_key(sector)) {
             match archive.find_newest_item(sector) {
                 Some(ScanValue::Stored(value)) if !name.is_full => {
                     snapshot.check_value("increment", sector, *value)
@@ -156,7 +165,7 @@ impl Run {
         let condition = Condition::Intact;
         archive
             .backups
-            .insert(name, ModelBackup { items, recipient_index, has_parallel_increments, condition });
+            .insert(name, ModelBackup { scan, recipient_index, has_parallel_increments, condition });
         self.check_backups();
         Some(backup)
     }
@@ -372,7 +381,7 @@ impl Run {
         let selection =
             SnapshotCommand::SelectChanges { since: self.mirror.version, extra_sectors: Vec::new() };
         self.call_snapshot(snapshot.id, selection).unwrap();
-        let Some(changes) = self.scan_snapshot(&snapshot) else { return };
+        let Some(ScanResult { items: changes, .. }) = self.scan_snapshot(&snapshot) else { return };
         for sector in (0..CAPACITY).filter(|sector| !changes.contains_key(sector)) {
             let version = snapshot.histories[sector as usize].confirmed.version;
             assert!(version < self.mirror.version, "changes: they omit write {version} of sector {sector}");

@@ -1,5 +1,7 @@
 //! The values that each sector may have, derived from the calls and their results alone.
 
+use std::collections::BTreeMap;
+
 use ramvault::Version;
 use ramvault_protocol::volume::{ScanValue, SectorValue};
 
@@ -27,6 +29,21 @@ impl From<&SectorValue> for Value {
 
 /// What a scan, a backup or a reader has for one sector.
 pub type Item = ScanValue<Value>;
+
+/// What a scan has returned, by sector.
+#[derive(Default)]
+pub struct ScanResult {
+    pub items: BTreeMap<u64, Item>,
+    /// The second item of a sector that is lost or missing because a write of it is open.
+    pub committed_items: BTreeMap<u64, Item>,
+}
+
+impl ScanResult {
+    /// A sector's second item follows its first.
+    pub fn iter_items(&self) -> impl Iterator<Item = (u64, &Item)> {
+        self.items.iter().chain(&self.committed_items).map(|(&sector, item)| (sector, item))
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct SectorHistory {

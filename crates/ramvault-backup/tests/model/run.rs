@@ -53,6 +53,7 @@ const RARE_PATHS: &[&str] = &[
     "restore in place",
     "restore into a new volume",
     "truncated file",
+    "value beneath an open write",
     "write error",
 ];
 
