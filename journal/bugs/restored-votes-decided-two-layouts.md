@@ -19,3 +19,4 @@ After most machines have rebooted, hosts with saved votes do vouch for each othe
 
 **Tests.** `a_host_with_restored_files_does_not_vote_beside_hosts_that_missed_its_vote`, `host/service/vote_file.rs`, `a_host_that_recovered_an_outdated_generation_confirms_no_placement`, which was expected to fail, and the next two tests there.
 The agreement moved to `ramvault-control`, so that `simulate --hosts` runs it with changing acceptors, reboots, restores and reinstallations.
+With uniformly random links, 1,500 seeds missed the second case. The simulator therefore hides the hosts that know of a later generation, and gives a reinstalled host any other's layout.

@@ -16,7 +16,7 @@ use super::machine::{format_host, parse_host};
 use crate::random::Random;
 
 const STEPS_PER_ROUND: usize = 32;
-const MAX_HOST_COUNT: usize = 7;
+const MAX_HOST_COUNT: usize = 6;
 
 #[derive(Clone, Debug)]
 struct Layout {
@@ -96,6 +96,8 @@ impl Agreement {
         if is_allowed {
             let mut host = self.backups[index].clone();
             if self.random.draw_bool(0.5) {
+                // A reinstalled host takes any other's layout.
+                host.layout = self.hosts[self.random.draw_index(self.hosts.len())].layout.clone();
                 host.acceptor = Acceptor::new_recovering();
                 host.acceptor.advance_generation(host.layout.generation);
             }
@@ -159,7 +161,8 @@ impl Agreement {
 
 /// A host may get several votes, but no majority, whose loss no other host could make up for.
 fn draw_acceptors(random: &mut Random, host_count: usize) -> Vec<String> {
-    let (first_index, acceptor_count) = (random.draw_index(host_count), random.draw_in_range(3..=host_count));
+    let (first_index, acceptor_count) =
+        (random.draw_index(host_count), random.draw_in_range(3..=host_count.min(4)));
     (0..random.choose(&[3, 5, 6, 13]))
         .map(|vote| format_host((first_index + vote % acceptor_count) % host_count))
         .collect()
@@ -172,19 +175,26 @@ impl Simulation {
             let index = self.agreement.random.draw_index(host_count);
             let mut reached = Vec::from_iter((0..host_count).filter(|&peer| self.has_session(index, peer)));
             let agreement = &mut self.agreement;
-            reached.retain(|_| agreement.random.draw_bool(0.7));
+            let probability = agreement.random.choose(&[0.4, 0.6, 0.9]);
+            reached.retain(|_| agreement.random.draw_bool(probability));
             match agreement.random.draw_index(12) {
-                0..4 => {
+                0..2 => {
                     // A command's directory may have any decided generation.
                     let age = agreement.random.choose(&[0, 0, 1, 2]).min(agreement.decisions.len() - 1);
                     let base = agreement.decisions.values().nth_back(age).expect("it has that many").clone();
+                    reached.retain(|&peer| agreement.hosts[peer].layout.generation <= base.generation);
                     if let Some(decided) = agreement.run_command(&base, &reached) {
                         self.coverage.add("decided_layouts", 1);
-                        reached.retain(|_| agreement.random.draw_bool(0.2));
+                        reached.retain(|_| agreement.random.draw_bool(0.05));
                         reached.iter().for_each(|&peer| agreement.hosts[peer].apply_layout(&decided));
                     }
                 }
-                4..8 => self.coverage.add("recovered_votes", agreement.recover_votes(index, &reached).into()),
+                2..7 => {
+                    // The hosts that know of a later generation are the ones to hide.
+                    let generation = agreement.hosts[index].layout.generation;
+                    reached.retain(|&peer| agreement.hosts[peer].layout.generation <= generation);
+                    self.coverage.add("recovered_votes", agreement.recover_votes(index, &reached).into());
+                }
                 8 => {
                     if let Some(peer) = agreement.random.try_choose(&reached) {
                         let layout = agreement.hosts[peer].layout.clone();
@@ -192,7 +202,7 @@ impl Simulation {
                     }
                 }
                 9 => agreement.backups[index] = agreement.hosts[index].clone(),
-                10 => self.coverage.add("lost_votes", agreement.roll_back_host(index).into()),
+                7 | 10 => self.coverage.add("lost_votes", agreement.roll_back_host(index).into()),
                 _ if agreement.random.draw_bool(0.2) => agreement.reboot_host(index),
                 _ => {}
             }
