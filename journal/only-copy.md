@@ -51,6 +51,10 @@ If the successor attaches the home first, the record shows the fenced signer bot
 - `nbd` signals a lost cache array by closing its socket, and no longer always by its exit.
 - An attach without `--force` needs 10 members without the old signer's session, where 4 sufficed.
 
+## Simulation
+
+The seeded workload stops a signer when it is fenced, so only scripted schedules cover its restore. One run of 30,000 seeds kept those signers running instead, and none failed. 3,042 signers kept values, and rewrote 38 sectors. That change is not in the workload, because it would alter the schedules of the regression seeds.
+
 ## Not covered
 
 - SIGKILL, and a program that exits without `close`.
