@@ -72,7 +72,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let volume =
             block_on(SalvageVolume::attach(&credential, &cluster.get_addresses(), create_bulk_options()));
         let volume = volume
-            .context("cannot attach; --salvage needs a home, and a cache array that answers or is lost")?;
+            .context("cannot attach; --salvage needs a home, and a cache array that answers or is lost. If its machines have \
+                 rebooted, run `declare-dead` on it and on each such home first")?;
         let snapshot = block_on(volume.snapshot()).map_err(Into::into);
         let key = credential.get_manifest_key();
         let result = snapshot.and_then(|snapshot| export_salvage(snapshot, &key, &options, report_count));

@@ -33,6 +33,8 @@ impl<C> VolumeState<C> {
             call_deadline,
             self.snapshots.get_deadline(self.now),
             (!self.sectors.is_wiped()).then_some(self.now),
+            // Without a cache array, `poll_command` completes calls, and no event follows.
+            (self.is_cache_skipped() && !self.completions.is_empty()).then_some(self.now),
             self.fenced_values.as_ref().filter(|values| values.has_pending_wipe()).map(|_| self.now),
         ])
     }

@@ -14,6 +14,7 @@ mod placement;
 mod preload;
 mod random_schedules;
 mod routing;
+mod salvage;
 mod scenarios;
 mod simulation;
 mod snapshots;
