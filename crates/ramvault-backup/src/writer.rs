@@ -178,7 +178,11 @@ fn collect_part<R: AsRecord>(
         && let Some(item) = records.next().transpose()?
     {
         let record = item.as_record();
-        if record.content == Content::Unwritten && !record.is_unverified && manifest.since.is_none() {
+        // After a lost or missing record of the sector, an omission would not show that it is unwritten.
+        let is_implied = record.content == Content::Unwritten
+            && !record.is_unverified
+            && !manifest.coverage.get_or_insert_default().absent_sectors.contains(record.sector);
+        if is_implied && manifest.since.is_none() {
             continue;
         }
         if record.content == Content::Lost {

@@ -55,6 +55,15 @@ fn a_sector_without_a_known_version_gets_its_tombstone_or_stays_unwritten() {
 }
 
 #[test]
+fn a_full_backup_keeps_the_unwritten_state_beneath_an_open_write() {
+    for unknown in [LOST, MISSING] {
+        let (store, unwritten) = (Store::new(), Record { content: Content::Unwritten, ..unknown });
+        store.write_backup(Position::NewChain, 10, &[unknown, unwritten]);
+        assert_eq!(store.read_state().unwrap(), create_state(&[unwritten]));
+    }
+}
+
+#[test]
 fn a_sector_stays_lost_if_a_backup_knows_a_later_write_or_none_has_its_state() {
     let (store, lost_write) = (Store::new(), create_record(1, 15, Content::Lost));
     let imported_as_lost = Record { sector: 2, ..LOST };

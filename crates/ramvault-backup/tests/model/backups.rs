@@ -5,7 +5,7 @@ use std::io;
 use std::num::NonZeroUsize;
 
 use ramvault::{SECTOR_BYTES, Sector, Version};
-use ramvault_backup::{Backup, BackupError, BackupReader, BackupWriter, Identities, Position};
+use ramvault_backup::{Backup, BackupError, BackupName, BackupReader, BackupWriter, Identities, Position};
 use ramvault_protocol::volume::{
     CopyOutcome, Corruption, OfferMode, Operation, Outcome, ScanItem, ScanValue, SectorContent, SectorValue,
     SnapshotCommand, SnapshotId, VolumeError,
@@ -41,6 +41,8 @@ pub struct Mirror {
     items: BTreeMap<u64, Item>,
     /// The sectors that the current signer has restored since `version`.
     pub restored_sectors: BTreeSet<u64>,
+    /// The sectors that a migration has given up without a version since `version`.
+    pub unknown_sectors: BTreeSet<u64>,
 }
 
 impl OpenSnapshot {
@@ -227,9 +229,11 @@ impl Run {
     }
 
     pub fn finish_full_backup(&mut self) {
-        if self.open_full.take().and_then(|backup| self.finish_backup(backup)).is_some() {
-            self.apply_retention();
+        let Some(full) = self.open_full.take().and_then(|backup| self.finish_backup(backup)) else { return };
+        if self.random.random_bool(0.08) {
+            self.damage_named_backup(full.manifest.get_name(), false);
         }
+        self.apply_retention();
     }
 
     /// The loop applies it on the thread that writes the full backups.
@@ -252,10 +256,15 @@ impl Run {
             names.retain(|name| name.is_full);
         }
         let Some(&name) = names.choose(&mut self.random) else { return };
+        let should_remove = self.open_full.is_none() && self.random.random_bool(0.3);
+        self.damage_named_backup(name, should_remove);
+    }
+
+    fn damage_named_backup(&mut self, name: BackupName, should_remove: bool) {
         let id = self.create_id();
         let (original_path, archive) =
             (self.directory.path().join(format!("original-{id}")), self.archives.last_mut().unwrap());
-        let kind = match self.open_full.is_none() && self.random.random_bool(0.3) {
+        let kind = match should_remove {
             true if archive.remove_backup(name, original_path.clone()) => "removed backup",
             true => "removed backup that no other names",
             false => archive.damage_file(name, original_path, &mut self.random),
@@ -389,11 +398,19 @@ impl Run {
                 !self.mirror.restored_sectors.contains(&sector),
                 "changes: they omit the restore of sector {sector}"
             );
+            assert!(
+                !self.mirror.unknown_sectors.contains(&sector),
+                "changes: they omit given-up sector {sector}"
+            );
             if let Some(ScanValue::Stored(value)) = self.mirror.items.get(&sector) {
                 snapshot.check_value("changes", sector, *value);
             }
         }
         self.mirror.items.extend(changes.into_iter().filter(|(_, item)| *item != ScanValue::Missing));
-        (self.mirror.version, self.mirror.restored_sectors) = (snapshot.version, BTreeSet::new());
+        self.mirror = Mirror {
+            version: snapshot.version,
+            items: std::mem::take(&mut self.mirror.items),
+            ..Mirror::default()
+        };
     }
 }

@@ -79,6 +79,10 @@ impl SectorHistory {
         self.record_value(value);
     }
 
+    pub fn record_loss(&mut self) {
+        (self.must_be_readable, self.loss_count) = (false, self.loss_count + 1);
+    }
+
     pub fn record_value(&mut self, value: Value) {
         if value.version > self.confirmed.version {
             self.confirmed = value;

@@ -120,7 +120,12 @@ impl Run {
         (self.signer, self.homes) = (Some(Rc::new(target)), Default::default());
         self.mirror.restored_sectors.clear();
         if self.random.random_bool(0.5) {
-            self.check_sectors();
+            for (sector, error) in self.read_sectors() {
+                if matches!(error, VolumeError::Corrupt(Corruption::LostSector(lost)) if lost.version.is_none())
+                {
+                    self.mirror.unknown_sectors.insert(sector);
+                }
+            }
         }
     }
 

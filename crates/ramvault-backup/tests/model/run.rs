@@ -256,6 +256,7 @@ impl Run {
         let id = self.create_id();
         self.trace(format_args!("  write {id} of sector {sector}, is_discard: {is_discard}"));
         self.histories[sector as usize].record_submission(id, is_discard);
+        self.mirror.unknown_sectors.remove(&sector);
         let write =
             SectorWrite { sector, body: (!is_discard).then(|| self.create_body(id)), expected_version: None };
         let result = Box::pin(self.get_signer().submit(Operation::Write(write)));
@@ -342,16 +343,10 @@ impl Run {
         self.trace(format_args!("  home {home}"));
         // An acknowledgment that is in flight must precede the loss in the model too.
         self.run_for(Duration::from_millis(40));
-        let (array, loss_count) =
-            (self.get_array(home), RECOVERABLE_LOSS_COUNT + usize::from(self.random.random_bool(0.2)));
-        {
-            let cluster = &mut self.executor.simulation.borrow_mut().cluster;
-            self.homes[home].dead_members = cluster.get_members(array)[..loss_count].to_vec();
-            (0..loss_count).for_each(|slot| _ = cluster.restart_member(array, slot));
-        }
+        let loss_count = RECOVERABLE_LOSS_COUNT + usize::from(self.random.random_bool(0.2));
+        self.homes[home].dead_members = self.restart_members(self.get_array(home), loss_count);
         for sector in Vec::from_iter((0..CAPACITY).filter(|&sector| self.find_home(sector) == home)) {
-            self.histories[sector as usize].must_be_readable = false;
-            self.histories[sector as usize].loss_count += 1;
+            self.histories[sector as usize].record_loss();
         }
         if self.random.random_bool(0.7) {
             self.replace_signer();
@@ -361,19 +356,29 @@ impl Run {
         }
     }
 
+    /// Returns the dead members.
+    fn restart_members(&mut self, array: usize, count: usize) -> Vec<NodeId> {
+        let cluster = &mut self.executor.simulation.borrow_mut().cluster;
+        let dead_members = cluster.get_members(array)[..count].to_vec();
+        (0..count).for_each(|slot| _ = cluster.restart_member(array, slot));
+        dead_members
+    }
+
+    fn recover_array(&mut self, array: usize, dead_members: &[NodeId]) {
+        let get_segment =
+            |run: &Self| run.executor.simulation.borrow().cluster.get_record(array).majority_segment;
+        let segment = get_segment(self);
+        self.executor.simulation.borrow_mut().cluster.order_recovery(array, dead_members);
+        self.run_for(Duration::from_secs(3));
+        assert!(get_segment(self) > segment, "progress: array {array} has had no majority seal");
+    }
+
     pub fn recover_homes(&mut self) {
         for home in 0..HOME_COUNT {
-            let array = self.get_array(home);
-            let get_segment =
-                |run: &Self| run.executor.simulation.borrow().cluster.get_record(array).majority_segment;
-            let (dead_members, segment) = (self.homes[home].dead_members.clone(), get_segment(self));
-            if dead_members.len() != RECOVERABLE_LOSS_COUNT {
-                continue;
+            if self.homes[home].dead_members.len() == RECOVERABLE_LOSS_COUNT {
+                self.recover_array(self.get_array(home), &self.homes[home].dead_members.clone());
+                self.homes[home].dead_members.clear();
             }
-            self.executor.simulation.borrow_mut().cluster.order_recovery(array, &dead_members);
-            self.run_for(Duration::from_secs(3));
-            assert!(get_segment(self) > segment, "progress: home {home} has had no majority seal");
-            self.homes[home].dead_members.clear();
         }
     }
 
