@@ -16,6 +16,14 @@ Backups were an option of one process, which trusted whatever directory it found
 | What does a vanished directory mean | A new chain, or a failure | A failure at every interval. A chain on the wrong disk is worse than none, because it looks like one |
 | What does a full disk delete | Nothing, the older chain, or the newest increments | The older chain, by the ordinary retention with one kept full backup. The only chain is never touched, so a disk without room for one more full backup stays full, with both alerts |
 
+## Wrong guesses
+
+A model tester found these three in the first version.
+
+- That a recorded path is on this machine. A standby with a copy of the file and an empty disk was refused as unmounted. Each line now has a hash of the machine's id and the file's inode, and only the own lines demand their directory (`a_signer_with_a_copy_of_the_file_and_an_empty_disk_starts`). A container without a lasting id loses this check at a restart.
+- That a recorded directory was created. On a full disk, the second start was refused (`a_directory_that_could_not_be_created_is_not_required_at_the_next_start`).
+- That the newest chain has a backup without missing sectors. `--max-age-seconds` failed for any value if a full backup fell due beside a silent home. It now looks at earlier chains too.
+
 ## Limits
 
 - A signer on another machine that has neither the backup options nor a copy of `credential.backups` serves without backups. So does a Rust signer that starts no loop. The alert fires after 2 minutes.

@@ -7,6 +7,7 @@ use ramvault::{
     block_on,
 };
 
+use crate::salvage::SalvageFilter;
 use crate::staging::delete_abandoned_directories;
 use crate::{
     AsRecord, Backup, BackupError, BackupOptions, BackupWriter, Catalog, Chain, Content, Position, Record,
@@ -88,7 +89,9 @@ pub fn export_salvage(
     let mut catalog = Catalog::open(&options.directory, key.get_verifying_key())?;
     let has_backups = !catalog.list_names().is_empty();
     let chain = has_backups.then(|| load_continuable_chain(&mut catalog, options)).transpose()?;
-    Export::start_next(snapshot, key, &mut catalog, chain.as_ref(), options)?.write_backup(|sector_count| {
+    let mut export = Export::start_next(snapshot, key, &mut catalog, chain.as_ref(), options)?;
+    export.salvage_filter = chain.map(|chain| SalvageFilter::new(&mut catalog, &chain));
+    export.write_backup(|sector_count| {
         report_progress(sector_count);
         Ok(())
     })
@@ -119,6 +122,7 @@ impl Catalog {
 pub(crate) struct Export {
     scan: Scan,
     writer: BackupWriter,
+    salvage_filter: Option<SalvageFilter>,
 }
 
 impl Export {
@@ -158,7 +162,7 @@ impl Export {
             Position::IncrementOf(parent) => snapshot.scan_changes(parent.manifest.version, extra_sectors),
             Position::NewChain | Position::FullAfter(_) => snapshot.scan(),
         };
-        Ok(Self { scan, writer })
+        Ok(Self { scan, writer, salvage_filter: None })
     }
 
     /// `check_progress` gets the number of sectors read so far. Its error ends the backup.
@@ -172,11 +176,13 @@ impl Export {
             sector_count += batch.as_ref().map_or(0, Vec::len) as u64;
             check_progress(sector_count).map(|()| batch)
         };
+        let is_included =
+            |item: &ScanItem| self.salvage_filter.as_ref().is_none_or(|filter| filter.is_included(item));
         let batches = std::iter::from_fn(|| read_batch().transpose()).fuse();
         self.writer.write_backup(batches.flat_map(|batch| {
             let (items, error) =
                 batch.map_or_else(|error| (Vec::new(), Some(Err(error))), |items| (items, None));
-            items.into_iter().map(Ok).chain(error)
+            items.into_iter().filter(is_included).map(Ok).chain(error)
         }))
     }
 }

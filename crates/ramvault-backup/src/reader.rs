@@ -61,6 +61,14 @@ impl BackupReader {
         &self.chain
     }
 
+    /// Returns the newest backup without missing sectors, also before the chain. No sector's state is older than that.
+    pub fn find_newest_complete_backup(&self) -> Option<Arc<Backup>> {
+        let mut catalog = self.catalog.clone();
+        let mut backups =
+            catalog.list_names().into_iter().rev().filter_map(|name| catalog.load_backup(name).ok());
+        backups.find(|backup| backup.manifest.counts.missing_count == 0)
+    }
+
     /// Fails unless the backups are of the volume `expected`.
     pub fn check_volume(&self, expected: VolumeId) -> Result<(), BackupError> {
         if self.volume_id == expected {

@@ -1,19 +1,23 @@
 //! Keeps a restart or a takeover from ending or redirecting a volume's backups (`journal/backup-progress.md`).
 //!
-//! The file `CREDENTIAL.backups` has a line `VOLUME_ID DIRECTORY` for each directory that a signer has used. It only
-//! ever causes a refusal, so the host gains nothing by changing it.
+//! The file `CREDENTIAL.backups` has a line `VOLUME_ID ORIGIN DIRECTORY` for each directory that a signer has used. It
+//! only ever causes a refusal, so the host gains nothing by changing it.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ramvault::{Credential, ManifestVerifyingKey};
+use ramvault_codec::compute_digest;
 
 use crate::staging::create_directory;
 use crate::{BackupArguments, BackupError, BackupOptions, Catalog};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The origin of a directory that could not be created.
+const NO_ORIGIN: &str = "-";
 
 /// The backup options of a signer, which must state that it writes none if its volume has had some.
 #[derive(Clone, Debug, clap::Args)]
@@ -85,7 +89,7 @@ impl SignerSetup {
                 Catalog::open(&options.directory, self.registry.key)?.check_recipients(&options.recipients)
             }
             None if self.is_opted_out => Ok(()),
-            None => self.registry.list_directories()?.pop().map_or(Ok(()), |directory| {
+            None => self.registry.list_entries()?.pop().map_or(Ok(()), |(_, directory)| {
                 Err(BackupError::BackupsRequired { directory, registry_path: self.registry.path.clone() })
             }),
         }
@@ -93,43 +97,55 @@ impl SignerSetup {
 }
 
 impl Registry {
-    fn list_directories(&self) -> Result<Vec<String>, BackupError> {
+    /// Returns the origin and the directory of each line for this volume.
+    fn list_entries(&self) -> Result<Vec<(String, String)>, BackupError> {
         let bytes = match fs::read(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             result => result.map_err(BackupError::from_io(&self.path))?,
         };
         let (text, prefix) = (String::from_utf8_lossy(&bytes), format!("{} ", self.key.volume_id));
         let lines = text.trim_start_matches('\u{feff}').lines();
-        Ok(lines.filter_map(|line| line.strip_prefix(&prefix)).map(str::to_owned).collect())
+        let entries = lines.filter_map(|line| line.strip_prefix(&prefix)?.split_once(' '));
+        Ok(entries.map(|(origin, directory)| (origin.into(), directory.into())).collect())
     }
 
-    /// A registered directory is never created again, because its disk may be unmounted.
+    /// Identifies this file on this machine. The lines of a copy are about the disks of another.
+    fn compute_origin(&self) -> io::Result<String> {
+        let machine_id = fs::read("/etc/machine-id").unwrap_or_default();
+        let digest =
+            compute_digest(&[&machine_id[..], &fs::metadata(&self.path)?.ino().to_le_bytes()].concat());
+        Ok(format!("{:016x}", u64::from_le_bytes(digest.as_chunks().0[0])))
+    }
+
+    /// A directory that this machine has registered is never created again, because its disk may be unmounted.
     fn register_directory(&self, options: &mut BackupOptions) -> Result<(), BackupError> {
         let root =
             std::path::absolute(&options.directory).map_err(BackupError::from_io(&options.directory))?;
-        let (directories, directory) = (self.list_directories()?, root.join(self.key.volume_id.to_string()));
-        let entry = directory.display().to_string();
-        let is_registered = directories.contains(&entry);
-        if is_registered && !directory.is_dir() {
+        let (entries, directory) = (self.list_entries()?, root.join(self.key.volume_id.to_string()));
+        let directory_text = directory.display().to_string();
+        let is_registered = |origin: &str| entries.contains(&(origin.into(), directory_text.clone()));
+        if self.compute_origin().is_ok_and(|origin| is_registered(&origin)) && !directory.is_dir() {
             return Err(BackupError::VanishedDirectory { directory });
         }
-        options.has_predecessor |= !directories.is_empty();
+        options.has_predecessor |= !entries.is_empty();
         options.prepare_directory()?;
         // Neither a full disk nor a read-only credential may keep a signer from starting.
         options.may_create_directory = create_directory(&directory).is_err();
-        if !is_registered && let Err(error) = self.append_entry(&entry) {
+        let append_entry = || {
+            let mut file = OpenOptions::new().create(true).append(true).open(&self.path)?;
+            let origin = if options.may_create_directory { NO_ORIGIN.into() } else { self.compute_origin()? };
+            if !is_registered(&origin) {
+                // The first line break ends a line that a full disk has cut off.
+                file.write_all(format!("\n{} {origin} {directory_text}\n", self.key.volume_id).as_bytes())?;
+            }
+            file.sync_all()
+        };
+        if let Err(error) = append_entry() {
             let path = self.path.display();
             tracing::warn!(
-                "backup: cannot write {path}, so a later signer without backups is not refused: {error}"
+                "backup: cannot write {path}, so a later signer's options may go unchecked: {error}"
             );
         }
         Ok(())
-    }
-
-    fn append_entry(&self, entry: &str) -> io::Result<()> {
-        let mut file = OpenOptions::new().create(true).append(true).open(&self.path)?;
-        // The first line break ends a line that a full disk has cut off.
-        file.write_all(format!("\n{} {entry}\n", self.key.volume_id).as_bytes())?;
-        file.sync_all()
     }
 }

@@ -8,5 +8,6 @@ mod keys;
 mod progress;
 mod refusals;
 mod retention;
+mod salvage;
 mod signer_setup;
 mod support;

@@ -72,6 +72,36 @@ fn a_signer_with_a_replaced_recipient_is_refused() {
 }
 
 #[test]
+fn a_signer_with_a_copy_of_the_file_and_an_empty_disk_starts() {
+    let (cluster, _volume, store) = start_volume();
+    let (words, path) = (list_words(&store, &store), store.directory.path().join("credential.backups"));
+    prepare_signer(&cluster, &store, &words).unwrap();
+    let original_path = store.directory.path().join("original");
+    fs::rename(&path, &original_path).unwrap();
+    fs::copy(&original_path, &path).unwrap();
+    fs::remove_dir_all(store.get_path("")).unwrap();
+    assert!(prepare_signer(&cluster, &store, &words).unwrap().options.unwrap().has_predecessor);
+}
+
+#[test]
+fn a_directory_that_could_not_be_created_is_not_required_at_the_next_start() {
+    let (cluster, _volume, store) = start_volume();
+    fs::create_dir(store.get_root()).unwrap();
+    // A dangling link fails the creation, as a full disk does.
+    std::os::unix::fs::symlink("absent", store.get_path("").components().as_path()).unwrap();
+    for _ in 0..2 {
+        assert!(
+            prepare_signer(&cluster, &store, &list_words(&store, &store))
+                .unwrap()
+                .options
+                .unwrap()
+                .may_create_directory
+        );
+    }
+    assert!(matches!(prepare_signer(&cluster, &store, &[]), Err(BackupError::BackupsRequired { .. })));
+}
+
+#[test]
 fn a_signer_that_restarts_without_its_disk_is_refused() {
     let (cluster, _volume, store) = start_volume();
     let words = list_words(&store, &store);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 use ramvault::{Release, Volume, block_on};
-use ramvault_backup::{BackupError, BackupReader, Chain, Identities};
+use ramvault_backup::{BackupError, BackupReader, Identities};
 use serde_json::{Value, json};
 
 use super::export::{create_bulk_options, format_sector_counts};
@@ -119,7 +119,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             HumanCount(count)
         );
     }
-    arguments.max_age_seconds.map_or(Ok(()), |limit| check_age(chain, limit))?;
+    arguments.max_age_seconds.map_or(Ok(()), |limit| check_age(&reader, limit))?;
 
     let Outcome { mode, text, mut fields } = match &arguments.target_directory {
         _ if arguments.dry_run => test_backup(&reader)?,
@@ -148,12 +148,13 @@ fn describe_age(age: Duration) -> String {
 }
 
 /// A missing sector is as old as the last backup that has read it.
-fn check_age(chain: &Chain, limit_seconds: u64) -> Result<()> {
-    let mut manifests = chain.list_backups().iter().map(|backup| &backup.manifest);
-    let complete = manifests.rfind(|manifest| manifest.counts.missing_count == 0);
-    let age =
-        complete.context("every backup of the chain has missing sectors, whose age is unknown")?.get_age();
-    let subject = match chain.get_newest().manifest.counts.missing_count {
+fn check_age(reader: &BackupReader, limit_seconds: u64) -> Result<()> {
+    let complete = reader.find_newest_complete_backup().context(
+        "every backup has missing sectors, whose age is unknown. Omit --max-age-seconds, and compare the printed age \
+         of the others yourself",
+    )?;
+    let age = complete.manifest.get_age();
+    let subject = match reader.get_chain().get_newest().manifest.counts.missing_count {
         0 => "the newest backup",
         _ => "the newest backup without missing sectors",
     };

@@ -110,7 +110,10 @@ fn a_dry_run_refuses_a_future_time_and_a_damaged_earlier_backup() {
     let record =
         Record { sector: 1, version: Version::UNWRITTEN, content: Content::Missing, is_unverified: false };
     writer.write_backup([Ok(record)].into_iter()).unwrap();
-    assert_refusal(run_test("--max-age-seconds=600"), "has missing sectors");
+    assert_refusal(
+        run_test("--max-age-seconds=600"),
+        "the newest backup without missing sectors has a time in the future",
+    );
     assert_success(run_test("--until=3"));
     std::fs::remove_dir_all(&increment.path).unwrap();
     assert_refusal(run_test("--until=3"), "0000000002-incremental is missing");

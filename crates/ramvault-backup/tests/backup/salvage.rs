@@ -1,0 +1,40 @@
+//! A salvage adds a home's copy of a sector only if no backup can have a newer state.
+
+use ramvault::{Version, block_on};
+use ramvault_backup::{BackupWriter, Content, Position, Record, export_salvage};
+
+use crate::backup_loop::*;
+use crate::support::*;
+
+#[test]
+fn a_salvage_hides_no_backed_up_value_and_adds_what_the_backups_lack() {
+    let (cluster, volume, store) = start_volume();
+    let write_backup = |position: Position<'_>, records: &[Record<'_>]| {
+        let description = (CAPACITY, block_on(volume.snapshot()).unwrap().version());
+        let writer =
+            BackupWriter::new(&store.open_catalog(), position, description, &store.key, &store.recipients);
+        writer.write_backup(records.iter().copied().map(Ok)).unwrap()
+    };
+    // The volume stands for the homes, which lack these writes to lines.
+    let create_line_write =
+        |sector| Record { version: volume.write(99, b"").wait().unwrap(), ..create_write(sector, 1) };
+    let create_missing =
+        |sector| Record { version: Version::UNWRITTEN, ..create_record(sector, 0, Content::Missing) };
+    let lines = [1, 2, 3, 4].map(create_line_write);
+    write_backup(Position::NewChain, &lines[2..]);
+    let full = write_backup(
+        Position::NewChain,
+        &[create_missing(1), create_missing(2), create_missing(3), lines[3]],
+    );
+    let increment = write_backup(Position::IncrementOf(&full), &lines[..2]);
+    volume.write(4, b"newer than its backup").wait().unwrap();
+    write_backup(Position::IncrementOf(&increment), &[2, 4].map(create_missing));
+
+    let volume = attach_volume(&cluster);
+    export_salvage(block_on(volume.snapshot()).unwrap(), &store.key, &create_options(&store), drop).unwrap();
+    let (state, homes) = (store.read_state().unwrap(), read_volume(&volume));
+    for line in &lines[..3] {
+        assert!(state[&line.sector] == encode_record(*line), "sector {} has the home's copy", line.sector);
+    }
+    assert!(state[&4] == homes[&4], "sector 4 lacks the home's newer copy");
+}
