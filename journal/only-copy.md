@@ -39,7 +39,7 @@ Nobody can attach a home that lacks its quorum, so the fenced signer still owns 
 
 The successor must not win the race for the home. After a majority seal, its writer asks a connected owner every 100 ms, and attaches once that has no objection or has been silent for 2 s.
 
-If the successor attaches the home first, the record shows the fenced signer both the seal and its successor. It then waits like a standby, and offers its values to the [version proof](version-proof.md), which takes only the exact lost write.
+If the successor attaches the home first, the record shows the fenced signer both the seal and its successor. At its close it then waits like a standby, and offers its values to the [version proof](version-proof.md), which takes only the exact lost write.
 
 ## Costs
 
@@ -57,7 +57,9 @@ The seeded workload stops a signer when it is fenced, so only scripted schedules
 
 ## Not covered
 
-- SIGKILL, and a program that exits without `close`.
+- SIGKILL, SIGHUP, and a program that exits without `close`.
+- An erased volume is only silent, so a server needs the second signal after `down --force`.
+- The offer has only the new value of a sector whose direct write never committed, and gives its copies up if the volume has been retired.
 - A successor of release 0.4.0 or older does not wait for the fenced signer. The fallback then applies.
 - A lost array ends the wait, and a hostile host can fake that. It can also kill the signer.
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use ramvault::{Credential, Error, Options, Volume};
-use ramvault_host::{Cluster, ClusterDirectory};
+use ramvault_host::{Cluster, ClusterDirectory, ClusterStatus};
 
 /// How long members get to notice that the previous command's connections have closed.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_millis(800);
@@ -68,7 +68,7 @@ impl AttachArguments {
         }
         let result = Volume::attach_if_unused(credential, &addresses, options).await;
         let has_signer = result.as_ref().is_err_and(Error::is_retryable)
-            && cluster.get_volume_status().is_ok_and(|status| status.is_signer_connected());
+            && cluster.get_volume_status().is_ok_and(|status| is_newest_signer_connected(&status));
         result.context(if has_signer { SIGNER_CONNECTED } else { "cannot attach" })
     }
 
@@ -86,7 +86,7 @@ impl AttachArguments {
                 "no host answers ({}), so a signer may be connected; pass --force to attach anyway",
                 errors[0]
             );
-            let refusal_reason = match status.is_signer_connected() {
+            let refusal_reason = match is_newest_signer_connected(&status) {
                 true => SIGNER_CONNECTED,
                 false if status.can_rule_out_signer() => return Ok(()),
                 false => {
@@ -98,6 +98,14 @@ impl AttachArguments {
             std::thread::sleep(Duration::from_millis(20));
         }
     }
+}
+
+/// A fenced signer keeps its sessions with a home of which it has the only copy, and an attach leaves it those.
+fn is_newest_signer_connected(status: &ClusterStatus) -> bool {
+    let newest_epoch = status.iter_members().map(|member| member.report.epoch).max();
+    status
+        .iter_members()
+        .any(|member| member.report.is_signer_connected && Some(member.report.epoch) == newest_epoch)
 }
 
 /// Ends the attach of a command that is no server, and so does not wait for `ramvault recover`.

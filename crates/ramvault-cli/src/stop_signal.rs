@@ -70,7 +70,7 @@ async fn warn_until_signal(volume: &Volume, forcing_advice: &str) -> std::io::Re
         };
         tracing::warn!(
             "not exiting: this signer may have the only copy of {} sectors; check `ramvault status`, restore the \
-             network or run `ramvault recover`{successor_advice}; to exit now and risk those sectors, {forcing_advice}",
+             network or run `ramvault recover`{successor_advice}; to exit now and risk those sectors, or if `ramvault down` has erased them, {forcing_advice}",
             metrics.only_copy_sector_count
         );
         if tokio::time::timeout(WARNING_INTERVAL, &mut stop).await.is_ok() {

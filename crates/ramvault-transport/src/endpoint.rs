@@ -149,6 +149,11 @@ impl<State: Deref<Target = EndpointState>, Shared: Deref<Target = SharedState>> 
         self.state.iter_slot_routes(slot).next().is_some()
     }
 
+    /// Returns the address of an open channel to `slot`.
+    pub fn get_address(&self, slot: Slot) -> Option<&Address> {
+        self.state.iter_slot_routes(slot).find_map(|route| route.address.as_ref())
+    }
+
     /// Returns why the last dial of `slot` was refused, unless a channel followed. The host can forge this.
     pub fn get_last_refusal(&self, slot: Slot) -> Option<&Refusal> {
         self.state.dialers.get(slot.index())?.last_refusal.as_ref()

@@ -99,7 +99,8 @@ impl<C> VolumeState<C> {
     pub(super) fn retain_evicted_entry(&mut self, key: EntryKey) {
         let (entry, cache_capacity) = (&self.sectors[key], self.config.read_cache_sectors);
         let home = entry.location.home;
-        if entry.line.is_some()
+        if entry.is_retained
+            || entry.line.is_some()
             || !entry.has_body()
             || cache_capacity == 0
             || self.evicted_entry_count >= cache_capacity.saturating_add(self.config.max_open_operations)
@@ -107,6 +108,7 @@ impl<C> VolumeState<C> {
             return self.sectors.unpin(key);
         }
         self.evicted_entry_count += 1;
+        self.sectors[key].is_retained = true;
         self.arrays[home].evicted_entries.keys.push(key);
         self.release_evicted_entries(home);
     }
@@ -120,7 +122,10 @@ impl<C> VolumeState<C> {
         let mut keys = mem::take(&mut self.arrays[home].evicted_entries.keys);
         let count = if self.has_restorable_bodies(home) { count } else { keys.len() };
         keys[..count].iter().for_each(|&key| self.sectors.prefetch_entry(key));
-        keys.drain(..count).for_each(|key| self.sectors.unpin(key));
+        for key in keys.drain(..count) {
+            self.sectors[key].is_retained = false;
+            self.sectors.unpin(key);
+        }
         self.evicted_entry_count -= count;
         let batch_length = (self.config.read_cache_sectors
             / (EVICTION_BATCH_DIVISOR * self.layout.home_count()))

@@ -51,6 +51,12 @@ pub(super) struct SectorEntry {
     pub lock_owner: Option<OperationId>,
     pub lock_waiters: VecDeque<OperationId>,
     pub residency: Residency,
+    /// Whether it is in its home's `evicted_entries`.
+    pub is_retained: bool,
+    /// Whether `value` is the home's, although the sector has just got a line.
+    is_line_new: bool,
+    /// The home's body, until the line's first write has committed. A successor may find no line.
+    home_value: Option<SectorValue>,
     /// One each for: an open operation, an uncommitted array write, a line, a load, the read cache, and `evicted_entries`.
     pin_count: u32,
 }
@@ -80,7 +86,7 @@ pub(super) struct SectorTable {
     unwiped_values: ResidentValues,
     released_bodies: Vec<Body>,
     max_released_count: usize,
-    /// By home: the sectors with a body in an entry that has no line.
+    /// By home: the sectors with a body in an entry that has no line, or in its `home_value`.
     entry_body_counts: Vec<usize>,
     /// By home: the resident values with a body.
     resident_body_counts: Vec<usize>,
@@ -203,7 +209,25 @@ impl SectorTable {
     }
 
     pub fn replace_line(&mut self, key: EntryKey, line: Option<SectorIndex>) -> Option<SectorIndex> {
+        self[key].is_line_new = line.is_some() && self[key].has_body();
         self.change_entry(key, |entry| std::mem::replace(&mut entry.line, line))
+    }
+
+    /// Takes the value that a write to the sector's line has replaced.
+    pub fn release_replaced_value(&mut self, key: EntryKey, previous: Option<SectorValue>) {
+        let entry = &mut self.entries[key];
+        if !std::mem::take(&mut entry.is_line_new) {
+            return self.release_value(previous);
+        }
+        self.entry_body_counts[entry.location.home] += usize::from(previous.is_some());
+        entry.home_value = previous;
+    }
+
+    /// Call when a write to the sector's line has committed.
+    pub fn take_home_value(&mut self, key: EntryKey) -> Option<SectorValue> {
+        let value = self.entries[key].home_value.take()?;
+        self.entry_body_counts[self.entries[key].location.home] -= 1;
+        Some(value)
     }
 
     fn take_resident_value(&mut self, location: HomeLocation) -> Option<SectorValue> {
@@ -213,16 +237,20 @@ impl SectorTable {
         Some(value)
     }
 
-    /// Returns the value of `sector` if it has a body and no line.
+    /// Returns the value that the home of `sector` stores, if it has a body and no line is known to replace it.
     pub fn find_home_body(&self, sector: u32, location: HomeLocation) -> Option<&SectorValue> {
-        let has_line = self.find_key(sector).is_some_and(|key| self[key].line.is_some());
-        self.find_value_at(sector, location).filter(|value| !has_line && has_body(value))
+        match self.find_key(sector).map(|key| &self[key]) {
+            Some(entry) if entry.line.is_some() => entry.home_value.as_ref(),
+            _ => self.find_value_at(sector, location).filter(|value| has_body(value)),
+        }
     }
 
-    /// Only for a fenced volume. It skips a sector that has a line.
+    /// Only for a fenced volume. It leaves the value of a line.
     pub fn wipe_home_value(&mut self, sector: u32, location: HomeLocation) {
         self.take_resident_value(location);
-        if let Some(key) = self.find_key(sector).filter(|&key| self[key].line.is_none()) {
+        let Some(key) = self.find_key(sector) else { return };
+        self.take_home_value(key);
+        if self[key].line.is_none() {
             self.replace_value(key, None);
         }
     }
@@ -337,6 +365,9 @@ impl SectorTable {
                 lock_owner: None,
                 lock_waiters: VecDeque::new(),
                 residency: Residency::Absent,
+                is_retained: false,
+                is_line_new: false,
+                home_value: None,
                 pin_count: 0,
             });
             self.index.set_key(sector, Some(key));

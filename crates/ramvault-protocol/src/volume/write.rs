@@ -107,7 +107,7 @@ impl<C> VolumeState<C> {
             self.sectors[key].last_write = position;
             let previous = self.swap_value(key, value);
             match is_cached {
-                true => self.sectors.release_value(previous),
+                true => self.sectors.release_replaced_value(key, previous),
                 // If the home fails now, a backup still needs the last committed value.
                 false => self.add_open_write(array, key, WriteKind::Direct(previous)),
             }

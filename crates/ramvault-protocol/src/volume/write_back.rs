@@ -32,6 +32,8 @@ impl<C> VolumeState<C> {
         let superseded = self.sectors[key].write_back_value.replace(value);
         self.sectors[key].has_home_copy = false;
         self.sectors.release_value(superseded);
+        let home_value = self.sectors.take_home_value(key);
+        self.sectors.release_value(home_value);
         self.queue_write_back(key, version);
         if self.sectors[key].is_write_through {
             self.corrupt_sectors.remove(crate::SectorIndex(self.sectors[key].sector));

@@ -24,11 +24,11 @@ impl ArrayWriter {
     /// Call before the attach requests are sent.
     pub(super) fn drive_restore_wait(&mut self) {
         let majority_segment = self.record.majority_segment;
+        // The wait outlasts a quorum that flaps, which would otherwise restart it for ever.
+        self.restore_wait.take_if(|wait| wait.majority_segment != majority_segment);
         let is_needed = matches!(self.state, State::Attaching(request) if request.should_await_restore)
             && majority_segment > Segment(0)
-            && self.has_read_quorum()
-            && !self.is_owner_absent();
-        self.restore_wait.take_if(|wait| !is_needed || wait.majority_segment != majority_segment);
+            && (self.restore_wait.is_some() || (self.has_read_quorum() && !self.is_owner_absent()));
         if !is_needed {
             return;
         }
@@ -50,7 +50,7 @@ impl ArrayWriter {
     /// Returns `None` unless the attach is waiting.
     pub(super) fn get_restore_wait_deadline(&self) -> Option<Timestamp> {
         let wait = self.restore_wait.as_ref().filter(|_| matches!(self.state, State::Attaching(_)))?;
-        (self.now < wait.deadline).then(|| wait.query_time.min(wait.deadline))
+        (self.now < wait.deadline && !self.is_owner_absent()).then(|| wait.query_time.min(wait.deadline))
     }
 
     pub(super) fn handle_restore_report(&mut self, query: OwnerQuery, unavailable_arrays: &[u32]) {

@@ -252,3 +252,41 @@ fn a_signer_that_starts_to_keep_the_volume_loads_it_and_restores_every_sector() 
     simulation.run_all_arrays(signer);
     assert_eq!(simulation.verify_successor().1, []);
 }
+
+#[test]
+fn repeated_evictions_of_the_same_sectors_do_not_exhaust_the_retention() {
+    let config = VolumeConfig {
+        write_routing: WriteRouting::AlwaysDirect,
+        read_cache_sectors: 8,
+        max_open_operations: 8,
+        ..VolumeConfig::default()
+    };
+    let mut simulation = Simulation::new(64, 2, 16, config);
+    let (signer, sectors) = (simulation.attach_signer(), simulation.find_sectors(0));
+    simulation.commit_writes(signer, sectors[..8].iter().copied());
+    let other_sectors = simulation.find_sectors(1);
+    for round in 0..64 {
+        for sector in [sectors[round % 7], other_sectors[round % 32], other_sectors[(round + 16) % 32]] {
+            simulation.read(signer, sector);
+            simulation.run_arrays(signer, &[1, CACHE]);
+        }
+    }
+    for sector in other_sectors.into_iter().flat_map(|sector| [sector; 2]) {
+        simulation.read(signer, sector);
+        simulation.run_arrays(signer, &[1, CACHE]);
+    }
+    simulation.lose_all_bodies(signer, 0);
+    simulation.run_all_arrays(signer);
+    assert_eq!(simulation.verify_successor().1, []);
+}
+
+#[test]
+fn a_fenced_signer_restores_a_sector_whose_new_line_has_not_committed() {
+    let (mut simulation, owner) = start_filled_signer(true);
+    let sectors = [0, 1].map(|home| simulation.find_sectors(home)[0]);
+    simulation.write_batch(owner, &sectors);
+    fence_beside_silent_home(&mut simulation, owner);
+    simulation.lose_all_bodies(owner, 0);
+    assert!(may_drop_values(&mut simulation, owner, &[0]));
+    assert_eq!(simulation.verify_successor().1, []);
+}

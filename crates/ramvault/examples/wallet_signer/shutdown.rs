@@ -1,6 +1,7 @@
 //! Every exit closes the volume first, because this process may have the only copy of a wallet.
 
 use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -33,10 +34,20 @@ pub fn close_volume(volume: &Volume) -> Result<(), Error> {
                     "not exiting: this signer may have the only copy of {sector_count} sectors; restore the network \
                      or run `ramvault recover`; a second SIGTERM ends it, and risks those sectors"
                 );
+                close_output();
             }
         }
     });
     ramvault::block_on(volume.close())
+}
+
+/// Gives the caller the end of file that an exit would, so that it turns to a standby.
+fn close_output() {
+    let output = std::io::stdout().lock();
+    if let Ok(null) = std::fs::OpenOptions::new().write(true).open("/dev/null") {
+        // SAFETY: `dup2` accesses no memory, and standard output stays a valid descriptor.
+        unsafe { libc::dup2(null.as_raw_fd(), output.as_raw_fd()) };
+    }
 }
 
 /// Ends an idle process too. The volume proves each answer current, so an outage needs no timeout here.

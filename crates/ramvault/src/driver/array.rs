@@ -10,13 +10,15 @@ use ramvault_protocol::{
 use ramvault_transport::{EndpointEvent, EndpointId, EndpointRef, Transport};
 
 use super::dispatch::Dispatcher;
-use crate::ConnectionFailures;
+use crate::{Address, ConnectionFailures};
 
 /// One array's sessions.
 #[derive(Clone, Default)]
 pub(super) struct ArrayLinks {
     pub connected_count: usize,
     pub failures: ConnectionFailures,
+    /// By slot, the address of its last session.
+    pub addresses: Vec<Option<Address>>,
 }
 
 /// What arrays tell the volume, each item with its array's index.
@@ -47,6 +49,7 @@ pub(super) struct ArrayConnection {
     slot_count: u8,
     writer: ArrayWriter,
     endpoint: EndpointId,
+    addresses: Vec<Option<Address>>,
     have_links_changed: bool,
     has_written: bool,
 }
@@ -59,6 +62,7 @@ impl ArrayConnection {
             slot_count: slot_count as u8,
             writer,
             endpoint,
+            addresses: vec![None; slot_count],
             have_links_changed: true,
             has_written: false,
         }
@@ -161,7 +165,15 @@ impl ArrayConnection {
         let failures: ConnectionFailures = (slots.filter(|&slot| !endpoint.is_connected(slot)))
             .map(|slot| (slot.index(), endpoint.get_last_refusal(slot).cloned()))
             .collect();
-        Some(ArrayLinks { connected_count: usize::from(self.slot_count) - failures.iter().count(), failures })
+        for (slot, address) in (0..).map(Slot).zip(&mut self.addresses) {
+            *address = endpoint.get_address(slot).cloned().or(address.take());
+        }
+        let addresses = self.addresses.clone();
+        Some(ArrayLinks {
+            connected_count: usize::from(self.slot_count) - failures.iter().count(),
+            failures,
+            addresses,
+        })
     }
 
     /// Sends the final `commit`, without which the last entries stay provisional until a seal, and the detach notice.

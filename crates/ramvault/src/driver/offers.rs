@@ -1,6 +1,7 @@
 //! Offers a fenced signer's only copies to the version proof, through a new attach (`journal/only-copy.md`).
 //!
-//! That attach waits like a standby's, so it never fences the successor in turn.
+//! That attach waits like a standby's, and so fences a successor that is only cut off. It therefore starts only at the
+//! close, when somebody has decided to end this signer.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -26,7 +27,7 @@ type Copies = Vec<(u64, SectorValue)>;
 pub(super) struct Offers {
     /// `None` in a model without a network.
     pub volume_files: Option<Arc<(Credential, Addresses)>>,
-    /// They wait for a thread.
+    /// They wait for the close, or for a thread.
     queued_copies: Copies,
     /// The number of copies that the thread has, and a sender whose drop ends it.
     thread: Option<(usize, oneshot::Sender<()>)>,
@@ -44,16 +45,24 @@ impl Offers {
 
 impl Owner {
     pub fn continue_offers(&mut self) {
+        let is_closing = self.is_closing();
         let offers = &mut self.offers;
         offers.queued_copies.extend(self.volume.take_unrestored_copies());
-        if offers.queued_copies.is_empty() || offers.thread.is_some() {
+        if !is_closing || offers.queued_copies.is_empty() || offers.thread.is_some() {
             return;
         }
         let Some(files) = offers.volume_files.clone() else { return };
+        // The members may have moved since the attach.
+        let mut addresses = files.1.clone();
+        for (array, links) in addresses.homes.iter_mut().chain([&mut addresses.cache]).zip(&self.links) {
+            for (address, learned) in array.iter_mut().zip(&links.addresses) {
+                learned.iter().for_each(|learned| address.clone_from(learned));
+            }
+        }
         let (copies, driver) = (offers.queued_copies.clone(), Arc::clone(&self.driver));
         let (stop_sender, stop_receiver) = oneshot::channel();
         let run_thread = move || {
-            offer_until_stopped(&files.0, &files.1, copies, stop_receiver);
+            offer_until_stopped(&files.0, &addresses, copies, stop_receiver);
             driver.send_input(Input::OffersFinished);
         };
         // Otherwise the copies stay queued, and hold the close back.
@@ -71,7 +80,7 @@ fn offer_until_stopped(
 ) {
     loop {
         match block_on(select(&mut stop, pin!(attach_and_offer(credential, addresses, &mut copies)))) {
-            // A lost or retired volume never takes them.
+            // Only a lost cache array, or a retirement, ends the attach in this way.
             Either::Left(_) | Either::Right((Err(Error::Lost { .. } | Error::InvalidArgument(_)), _)) => {
                 return;
             }
@@ -84,7 +93,7 @@ fn offer_until_stopped(
     }
 }
 
-/// Leaves in `copies` those that no array has judged.
+/// Leaves in `copies` those that no array has judged, except those of a lost array.
 async fn attach_and_offer(
     credential: &Credential,
     addresses: &Addresses,
@@ -95,9 +104,15 @@ async fn attach_and_offer(
     let mut remaining_copies = Vec::new();
     for batch in copies.chunks(MAX_OFFERED_COPIES) {
         let offer = batch.iter().map(|(sector, value)| (*sector, Sector(value.clone()))).collect();
-        let outcomes = volume.offer_copies(offer, OfferMode::Restore).await?;
+        // One home's error fails the whole batch.
+        let outcomes = (volume.offer_copies(offer, OfferMode::Restore).await)
+            .unwrap_or_else(|_| vec![CopyOutcome::Unavailable; batch.len()]);
         let unjudged = batch.iter().zip(outcomes).filter(|(_, outcome)| *outcome == CopyOutcome::Unavailable);
-        remaining_copies.extend(unjudged.map(|(copy, _)| copy.clone()));
+        for (copy, read) in Vec::from_iter(unjudged.map(|(copy, _)| (copy, volume.read(copy.0)))) {
+            if !matches!(read.await, Err(Error::Lost { .. })) {
+                remaining_copies.push(copy.clone());
+            }
+        }
     }
     *copies = remaining_copies;
     // It has loaded only lines of other signers, and must leave the volume to the next one.

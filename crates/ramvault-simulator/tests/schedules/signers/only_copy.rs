@@ -93,3 +93,17 @@ fn a_signer_that_is_cut_off_during_the_recovery_keeps_its_copy_for_the_version_p
     successor.wait_for_result(&mut cluster, offer, SETTLING_TIME).unwrap().unwrap();
     assert_eq!(successor.read_counter(&mut cluster), (version, 1));
 }
+
+#[test]
+fn a_quorum_that_flaps_does_not_restart_the_wait_for_a_hung_owner() {
+    let (mut cluster, mut owner, _) = crash_home_of_idle_signer();
+    let mut successor = take_over_during_outage(&mut cluster, &mut owner);
+    cluster.isolate(&owner.get_writers());
+    recover_home(&mut cluster);
+    let writer = successor.get_writers()[HOME];
+    for _ in 0..8 {
+        successor.run_until(&mut cluster, Duration::from_secs(1), |_| false);
+        (0..4).for_each(|slot| cluster.report_connection(writer, ramvault_protocol::Slot(slot), false));
+    }
+    assert_eq!(cluster.get_record(HOME).get_epoch(), 2);
+}
