@@ -114,3 +114,12 @@ fn a_signer_that_restarts_without_its_disk_is_refused() {
     fs::create_dir_all(store.get_path("")).unwrap();
     assert!(prepare_signer(&cluster, &store, &words).unwrap().options.unwrap().has_predecessor);
 }
+
+/// An open bug: the volume itself does not record its backups (`journal/backup-progress.md`). Only an alert covers it.
+#[test]
+#[should_panic(expected = "the takeover would end the backups")]
+fn a_signer_on_another_machine_without_backup_options_is_refused() {
+    let (cluster, _volume, store) = start_volume();
+    prepare_signer(&cluster, &store, &list_words(&store, &store)).unwrap();
+    assert!(prepare_signer(&cluster, &Store::new(), &[]).is_err(), "the takeover would end the backups");
+}
