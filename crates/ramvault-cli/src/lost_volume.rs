@@ -84,9 +84,9 @@ pub fn check_no_copy_serves(
     // Two directories of one deployment list the same volumes.
     volumes.sort_by_key(|(observation, volume)| (volume.id.0, !observation.can_serve(volume, 0)));
     volumes.dedup_by_key(|(_, volume)| volume.id);
-    // Each with whether its predecessor has retired, so that a migration can activate it.
+    // Each with whether a command can activate it at any time: a restore, or a migration whose source has retired.
     let mut pending = vec![(source, false)];
-    while let Some((id, is_successor)) = pending.pop() {
+    while let Some((id, can_activate)) = pending.pop() {
         let entry = volumes.iter().find(|(_, volume)| volume.id == id.0);
         let live =
             entry.filter(|(observation, volume)| !volume.is_erased && observation.can_serve(volume, 0));
@@ -100,7 +100,11 @@ pub fn check_no_copy_serves(
         let is_retired = lifecycle == Some(Some(LifecycleState::Retired));
         match lifecycle {
             None => {}
-            Some(Some(LifecycleState::Importing)) if !is_successor => {}
+            Some(Some(LifecycleState::Importing)) if !can_activate => {}
+            Some(Some(LifecycleState::Importing)) => bail!(
+                "volume {id} also imports the sectors of volume {source}, and another command could activate it. Finish \
+                 that migration or restore, or erase that volume with `down`"
+            ),
             Some(Some(LifecycleState::Retired)) => {
                 let (observation, volume) = live.expect("it has a lifecycle");
                 let description =
@@ -121,7 +125,7 @@ pub fn check_no_copy_serves(
             ),
             _ => bail!(
                 "volume {id} is a copy of volume {source}, and still has its cache array. Use that volume and its \
-                 backups, or finish the migration to it. --force makes a second copy of its keys anyway"
+                 backups. --force makes a second copy of its keys anyway"
             ),
         }
         ensure!(
@@ -130,7 +134,7 @@ pub fn check_no_copy_serves(
              instead, or pass --force if it is lost"
         );
         pending.extend(list_copies(id).map(|copy| (copy, is_retired)));
-        pending.extend(list_copies(id.derive_restore_id()).map(|copy| (copy, false)));
+        pending.extend(list_copies(id.derive_restore_id()).map(|copy| (copy, true)));
     }
     Ok(())
 }

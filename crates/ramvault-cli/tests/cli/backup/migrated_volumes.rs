@@ -45,18 +45,25 @@ fn a_restore_refuses_beside_a_migrated_or_restored_copy_of_its_volume() {
     std::fs::write(&key_path, assert_success(first.run(&["volume-key"]))).unwrap();
     let add_copy = |option, path| add_volume(&first, &[&SIZE[..], &[option, path]].concat());
     let successor = add_copy("--import-from", get_directory(&first));
-    let targets = [(); 2].map(|()| add_copy("--restore-from", &key_path));
-    let run_restore =
-        |target| store.run_restore(&["--volume-key", &key_path, "--to", get_directory(target), "--yes"]);
+    let target = add_copy("--restore-from", &key_path);
+    let run_restore = |target: &TestCluster| {
+        store.run_restore(&["--volume-key", &key_path, "--to", get_directory(target), "--yes"])
+    };
     migrate_volume(&first, &successor);
-    assert_refusal(run_restore(&targets[0]), "is a copy of volume");
+    assert_refusal(run_restore(&target), "is a copy of volume");
     assert_success(first.run(&["down", "--yes"]));
-    assert_refusal(run_restore(&targets[0]), "is a copy of volume");
+    assert_refusal(run_restore(&target), "is a copy of volume");
 
     assert_success(successor.run(&["down", "--yes", "--force"]));
-    assert_success(run_restore(&targets[0]));
-    wait_for_healthy_volume(&targets[0]);
-    assert_refusal(run_restore(&targets[1]), "is a copy of volume");
+    // Two concurrent restores would both pass a check for active copies.
+    let sibling = add_volume(&target, &[SIZE[0], SIZE[1], "--restore-from", &key_path]);
+    assert_refusal(run_restore(&target), "another command could activate it");
+    assert_refusal(run_restore(&sibling), "another command could activate it");
+    assert_success(sibling.run(&["down", "--yes", "--force"]));
+    assert_success(run_restore(&target));
+    wait_for_healthy_volume(&target);
+    let sibling = add_volume(&target, &[SIZE[0], SIZE[1], "--restore-from", &key_path]);
+    assert_refusal(run_restore(&sibling), "is a copy of volume");
 }
 
 #[test]
