@@ -10,7 +10,7 @@ A model tester found these on real processes, and the simulator the last one. No
 | The offer never attached after the machines were replaced | It used the addresses of the first attach | It uses those of the last sessions | None in the project |
 | The offer fenced a successor that was cut off for 15 s, and nobody served | It waited like a standby from the moment of the fencing | It starts at the close. A closing signer can still do that, and `nbd` and the example signer close when they are fenced | None in the project |
 | `serve` refused to start without `--force` | The fenced signer's sessions with the silent home counted as a connected signer | Only the newest epoch's sessions count | None in the project |
-| The example signer's caller hung | The waiting close kept standard output open | It closes that with its warning | None in the project |
+| The example signer's caller hung | The waiting close read no request | It answers `retry` meanwhile. Closing standard output gave no end of file where standard error shares the pipe | None in the project |
 | Seeds 27011007778 and 27010171260: a recovered home never attached | Each flap of the quorum restarted the wait for a dead owner | The wait lasts as long as the majority seal is the same | `a_quorum_that_flaps_does_not_restart_the_wait_for_a_hung_owner` |
 
 **Cost.** An entry is larger by one value, and a write to a new line keeps the previous body for one round trip.

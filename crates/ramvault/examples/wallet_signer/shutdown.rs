@@ -1,7 +1,6 @@
 //! Every exit closes the volume first, because this process may have the only copy of a wallet.
 
 use std::io::Write;
-use std::os::fd::AsRawFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -28,25 +27,24 @@ pub fn close_volume(volume: &Volume) -> Result<(), Error> {
         while close_receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
             let sector_count = observed_volume.get_metrics().only_copy_sector_count;
             if sector_count > 0 {
-                HAS_WARNED.store(true, SeqCst);
+                if !HAS_WARNED.swap(true, SeqCst) {
+                    std::thread::spawn(refuse_requests);
+                }
                 delay = WARNING_INTERVAL;
                 tracing::warn!(
                     "not exiting: this signer may have the only copy of {sector_count} sectors; restore the network \
                      or run `ramvault recover`; a second SIGTERM ends it, and risks those sectors"
                 );
-                close_output();
             }
         }
     });
     ramvault::block_on(volume.close())
 }
 
-/// Gives the caller the end of file that an exit would, so that it turns to a standby.
-fn close_output() {
-    let output = std::io::stdout().lock();
-    if let Ok(null) = std::fs::OpenOptions::new().write(true).open("/dev/null") {
-        // SAFETY: `dup2` accesses no memory, and standard output stays a valid descriptor.
-        unsafe { libc::dup2(null.as_raw_fd(), output.as_raw_fd()) };
+/// Answers the requests that arrive after the main thread has stopped reading, so that no caller waits for the exit.
+fn refuse_requests() {
+    while let Ok(Some(_)) = super::read_line(&mut std::io::stdin().lock()) {
+        writeln!(std::io::stdout(), "{}", serde_json::json!({ "retry": Error::Closed.to_string() })).ok();
     }
 }
 
