@@ -28,4 +28,6 @@ A model tester found these three in the first version.
 
 - A signer on another machine that has neither the backup options nor a copy of `credential.backups` serves without backups. So does a Rust signer that starts no loop. The alert fires after 2 minutes.
 - A standby with its own directory cannot see that another directory has replaced its recipient.
-- A volume that a migration or a restore has created is recorded only once one of its signers starts with backups.
+- A volume that a migration or a restore has created is recorded only once one of its signers starts with backups. Its backups do not know the recipients that the earlier volume had replaced.
+- `export` creates its directory, so it does not notice an unmounted disk.
+- The increment of a salvage has the time of the salvage, although it lacks every write that only the cache array had.

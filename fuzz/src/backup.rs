@@ -7,17 +7,22 @@ use ramvault_backup::{Manifest, Part, sign_manifest_body};
 use ramvault_codec::SecretBytes;
 
 const CAPACITY: u64 = 1 << 24;
+const FORMAT_OFFSET: usize = 16;
+const SIGNATURE_BYTES: usize = 64;
 
-/// Returns whether `bytes` are a manifest's body, and whether they are a part.
-pub fn check_backup_parsers(bytes: &[u8]) -> (bool, bool) {
+/// Returns the format in which `bytes` are a manifest's body, and whether they are a part.
+pub fn check_backup_parsers(bytes: &[u8]) -> (Option<usize>, bool) {
     let key = ManifestSigningKey::from_seed([1; 32], [2; 32]);
     let decode_manifest = |bytes: &[u8]| Manifest::decode(bytes, &key.get_verifying_key());
     decode_manifest(bytes).expect_err("a manifest needs a signature");
 
     // A valid signature lets the input reach the parser.
     let mut file = sign_manifest_body(bytes, &key);
-    let manifest = decode_manifest(&file);
-    if let Ok(manifest) = &manifest {
+    let mut format_1_file = file[..file.len() - SIGNATURE_BYTES].to_vec();
+    format_1_file[FORMAT_OFFSET] = 1;
+    format_1_file.extend(key.sign_manifest(&format_1_file));
+    let manifests = [&format_1_file, &file].map(|file| decode_manifest(file));
+    for manifest in manifests.iter().flatten() {
         assert_eq!(decode_manifest(&manifest.encode(&key)).as_ref(), Ok(manifest));
         let _ = (manifest.get_name(), manifest.get_bytes(), manifest.get_age());
     }
@@ -35,5 +40,5 @@ pub fn check_backup_parsers(bytes: &[u8]) -> (bool, bool) {
         }
         assert_eq!(encoding, bytes);
     }
-    (manifest.is_ok(), part.is_ok())
+    (manifests.iter().position(Result::is_ok).map(|index| index + 1), part.is_ok())
 }

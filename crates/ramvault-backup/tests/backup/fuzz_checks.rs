@@ -26,8 +26,9 @@ fn no_modified_manifest_or_part_panics_a_parser() {
     let mut coverage = manifest.coverage.take().unwrap();
     let sectors = coverage.absent_sectors.clone();
     coverage.fallbacks.push(Fallback { name: manifest.get_name(), digest: None, sectors });
+    let format_1_body = postcard::to_vec(&manifest).unwrap();
     let body = postcard::to_vec(&(manifest, coverage, vec![[7_u8; 32]])).unwrap();
-    let originals = [body, records.map(encode_record).concat()];
+    let originals = [format_1_body, body, records.map(encode_record).concat()];
     let seed_count = std::env::var("RAMVAULT_FUZZ_SEEDS").map_or(5_000, |text| text.parse().unwrap());
     let mut outcomes = BTreeSet::new();
     for seed in 0..seed_count {
@@ -42,5 +43,8 @@ fn no_modified_manifest_or_part_panics_a_parser() {
         let outcome = std::panic::catch_unwind(|| check::check_backup_parsers(&bytes));
         outcomes.insert(outcome.unwrap_or_else(|_| panic!("seed {seed} failed")));
     }
-    assert!(outcomes.is_superset(&[(false, false), (true, false), (false, true)].into()), "{outcomes:?}");
+    assert!(
+        outcomes.is_superset(&[(None, false), (Some(1), false), (Some(2), false), (None, true)].into()),
+        "{outcomes:?}"
+    );
 }
