@@ -34,6 +34,8 @@ Each of the 17 mutations in `scripts/mutations/backup-model.toml` fails one of t
 
 It found [an unfinished full backup that a new chain skipped](bugs/new-chain-skipped-an-unfinished-full-backup.md), and [an unwritten sector that became lost](bugs/full-backup-omitted-an-unwritten-sector.md).
 
+Seed 2192 showed that retention can report a missing backup after its count was raised. A full backup that it had kept only for some lost sectors then counts as kept, and refers to a deleted one for another sector. The report is true and nothing is lost, so the model permits it after a lower count.
+
 ## What it does not reach
 
 - The loop's threads, the library's driver and the commands. The test copies the loop's choice between an increment and a new chain, and submits the reader's copies itself. So only direct tests cover the loop's wait for an open full backup.

@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use ramvault::{ManifestSigningKey, Version};
-use ramvault_backup::{BackupName, BackupReader, Catalog, Identities};
+use ramvault_backup::{BackupName, BackupReader, Catalog, Defect, Identities};
 use ramvault_protocol::volume::ScanValue;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -66,6 +66,8 @@ pub struct Archive {
     pub key: ManifestSigningKey,
     pub root: PathBuf,
     pub backups: BTreeMap<BackupName, ModelBackup>,
+    /// Of the runs of the retention so far.
+    min_kept_full_count: NonZeroUsize,
 }
 
 impl Archive {
@@ -74,6 +76,7 @@ impl Archive {
             key: ManifestSigningKey::from_seed([volume_index as u8; 32], [1; 32]),
             root,
             backups: BTreeMap::new(),
+            min_kept_full_count: NonZeroUsize::MAX,
         }
     }
 
@@ -178,8 +181,12 @@ impl Archive {
         }
 
         let result = self.open_catalog().delete_old_backups(kept_full_count);
+        // A full backup that a lower count kept only for some sectors can refer to a deleted one for the others.
+        let is_reference_deleted = kept_full_count > self.min_kept_full_count
+            && result.as_ref().is_err_and(|error| error.get_defect() == Some(&Defect::Missing));
+        self.min_kept_full_count = self.min_kept_full_count.min(kept_full_count);
         assert!(
-            result.is_ok() || has_damage || self.backups.is_empty(),
+            result.is_ok() || is_reference_deleted || has_damage || self.backups.is_empty(),
             "retention: no backup is damaged, but {result:?}"
         );
         let (names, mut deleted_count) = (self.open_catalog().list_names(), 0);
