@@ -31,7 +31,7 @@ A majority is 7 votes, so a dead domain and a host with a full disk together lea
 
 A reinstalled host has lost its votes. Quorums of 9 would tolerate that with no further code, since they share 5 votes, but a dead domain and one full disk could then block a change.
 Abstaining until the next generation fails once most hosts have been reinstalled. So such a host first takes over the highest promise and proposal from a majority of the others, or from all of them.
-A host also recovers [after a reboot or a restore, and again after it has recovered a proposal](bugs/restored-votes-decided-two-layouts.md).
+A host also recovers [after a restore, and again after it has recovered a proposal](bugs/restored-votes-decided-two-layouts.md).
 A command also confirms the votes of each phase, because [a host can be reinstalled during a ballot](bugs/reinstalled-host-forgot-its-vote.md).
 
 `a_generation_has_one_content` runs 3,000 schedules in which proposers interrupt each other between any two votes, messages are lost and hosts are reinstalled.

@@ -32,3 +32,8 @@ An earlier command signs a generation without the field. A daemon therefore give
 
 A layout without the field is unknown, not empty. If any slot has been moved, each host without members and standbys counts as retired, and the next generation records that. A host that has no entry in `host_keys` was added since, and does not count. Release 0.3.0 has no keys, so there it does.
 That can retire an idle host by mistake, which `status` shows and `readmit-host` undoes. It cannot find a host that the earlier release has already refilled, or given a standby again: its layout is that of a host in use. The manual says to run `move --from` again for those.
+
+## After `down`
+
+A model tester found that the power-cut runbook put members on retired hosts, because `down` deleted the layout. It now keeps their names in `keys/retired-hosts.json`, from which `create` starts. `a_host_stays_retired_for_the_next_volume` is the test.
+The inference also takes an earlier release's `upgrade` for a move, since both set `abandoned_join_segment`.

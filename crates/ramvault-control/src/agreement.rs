@@ -173,7 +173,7 @@ fn has_recovery_quorum<L: Generation>(base: &L, own_name: &str, peers: &[(String
     has_majority(&has_all_votes)
         // No further vote can be found.
         || silent_count == 0
-        // After most hosts have rebooted, a dead domain would otherwise block every later generation.
+        // After a `chown` or a copy of most hosts' files, a dead domain would otherwise block every later generation.
         || (3 * silent_count <= base.iter_acceptors().count()
             && has_majority(&|peer| has_all_votes(peer) || peer.has_saved_votes))
 }

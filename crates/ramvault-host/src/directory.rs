@@ -1,5 +1,6 @@
 //! The files of a cluster directory. `docs/reference.md` says which machine needs which.
 
+mod retired_hosts;
 mod volume_file;
 mod volume_summary;
 
@@ -106,6 +107,7 @@ impl ClusterDirectory {
     pub(crate) fn remove_volume_files(&self, erased_id: Option<ArrayId>) -> Result<()> {
         // A damaged layout or a full disk must not stop an erasure. A restore then asks for the release.
         self.save_volume_summary().ok();
+        self.save_retired_hosts().ok();
         let credential_path = self.get_credential_path();
         if erased_id.is_some() && self.find_credential_id() == erased_id {
             // On a full disk the credential stays under another name, because the backups need one of them.

@@ -34,7 +34,7 @@ pub struct Arguments {
 
     /// Erase only the volume of FILE, an output of `volume-key`, and only if it has lost its data; or else the
     /// unfinished target of its restore
-    #[arg(long = "lost", value_name = "FILE", conflicts_with_all = ["force", "volume"])]
+    #[arg(long = "lost", value_name = "FILE", conflicts_with_all = ["force", "volume", "all"])]
     lost_key_path: Option<PathBuf>,
 }
 

@@ -387,7 +387,7 @@ fn an_isolated_host_that_missed_a_rotation_refuses_the_old_key() {
     assert_success(cluster.run(&["rotate-key"]));
     hosts.iter_mut().for_each(TestHost::kill_daemon);
     hosts[0].start();
-    run_command(copy.path(), &["down", "--yes", "--force"]);
+    run_command(copy.path(), &["down", "--yes", "--force", "--all"]);
     assert!(!hosts[0].directory().find_enclaves("h0").unwrap().is_empty(), "a retired key erased the host");
 }
 

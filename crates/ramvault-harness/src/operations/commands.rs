@@ -14,6 +14,7 @@ use ramvault_host::{ClusterDirectory, Layout};
 
 use super::schedule::{Step, StepKind};
 use super::{OperationsTestbed, Topology};
+use crate::chaos::retry_until_ok;
 use crate::fleet::run_program;
 
 /// For a command under faults, so that some time out: the longest fault is longer.
@@ -22,6 +23,8 @@ const STEP_TIMEOUT_SECONDS: u32 = 10;
 const FINAL_STEP_TIMEOUT_SECONDS: u32 = 120;
 /// A command that runs longer hangs.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(600);
+/// Outlasts the longest fault.
+const UNDRAIN_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Releases share this many different binaries, which bounds the memory of the hosts' disks.
 const BINARY_COUNT: u32 = 3;
@@ -90,6 +93,19 @@ impl OperationsTestbed {
         let outcome = self.run_operator_command(step.operator_index, &command_line, step.duration)?;
         if step.kind == StepKind::Drain && outcome == CommandOutcome::Succeeded {
             self.reboot_machine(step.host_index)?;
+        }
+        // A fault has hit the check that follows the drain, and the error asks for this.
+        if matches!(&outcome, CommandOutcome::Failed { message } if message.contains("stays drained until")) {
+            let command_line = format!("restart-host {host} --undrain");
+            retry_until_ok(UNDRAIN_TIMEOUT, || {
+                let mut outcomes = (0..self.operator_directories.len())
+                    .map(|index| self.run_operator_command(index, &command_line, None));
+                ensure!(
+                    outcomes.any(|outcome| matches!(outcome, Ok(CommandOutcome::Succeeded))),
+                    "`{command_line}` fails"
+                );
+                Ok(())
+            })?;
         }
         Ok((command_line, outcome))
     }

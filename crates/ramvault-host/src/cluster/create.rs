@@ -306,12 +306,21 @@ impl HostSet {
     }
 
     fn plan_placement(&self, options: &VolumeOptions) -> Result<Placement<VolumePlan>> {
+        let retired_hosts = self.directory.load_retired_hosts()?;
+        let explain_error = |error| match retired_hosts.is_empty() {
+            true => explain_placement_error(error),
+            false => explain_placement_error(error).context(format!(
+                "the retired hosts {retired_hosts:?} take no slots until you delete {}",
+                self.directory.get_retired_hosts_path().display()
+            )),
+        };
         let fit_volume = |available_bytes: &[u64]| {
             let hosts = self.deployment.hosts.iter().zip(available_bytes);
+            let hosts = hosts.filter(|(host, _)| !retired_hosts.contains(&host.name));
             let candidates = Vec::from_iter(hosts.map(|(host, &bytes)| create_candidate(host, bytes)));
             let policy = self.get_grouping_policy(options.members_per_enclave);
             self.fit_volume(options, |shapes| plan_volume(shapes, &candidates, policy))?
-                .map_err(explain_placement_error)
+                .map_err(explain_error)
         };
         // An impossible file is refused without needing any host to run.
         fit_volume(&vec![u64::MAX; self.deployment.hosts.len()])?;
@@ -386,7 +395,7 @@ impl HostSet {
             standby_policy: StandbyPolicy::default(),
             spare_addresses,
             enclave_limit,
-            retired_hosts: Some(Default::default()),
+            retired_hosts: Some(self.directory.load_retired_hosts()?),
             signature: None,
         };
         self.keyring.sign_layout(&mut layout)?;

@@ -58,3 +58,13 @@ fn a_drain_in_three_zones_moves_no_slot_to_a_retired_host() {
     assert_eq!(count_placements(&cluster, "h0"), 0);
     assert_eq!(cluster.get_status().list_running_retired_hosts(), ["h0"]);
 }
+
+#[test]
+fn a_host_stays_retired_for_the_next_volume() {
+    let (cluster, _hosts) = TestDeployment::start(&["a", "b", "c", "d", "e", "f"], "")
+        .create_volume(&["--arrays=1", "--sectors=64"]);
+    assert_success(cluster.run(&["move", "--from=h5", "--margin=0"]));
+    assert_success(cluster.run(&["down", "--yes"]));
+    assert_success(cluster.run(&["create", "--arrays=1", "--sectors=64"]));
+    assert_eq!(count_placements(&cluster.reopen(), "h5"), 0);
+}

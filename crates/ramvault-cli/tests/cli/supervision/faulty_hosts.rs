@@ -118,6 +118,7 @@ fn down_erases_the_enclaves_of_a_host_with_a_read_only_disk() {
     run_in_namespaces(|| {
         let fleet = create_volume();
         remount_read_only(&fleet.machines[0]);
+        fleet.machines[0].wait_until_listening().unwrap();
         let output = fleet.create_command("down").args(["--yes", "--force"]).output().unwrap();
         assert_eq!(fleet.machines[0].count_enclaves().unwrap(), 0);
         assert_refusal(output, "Read-only file system");

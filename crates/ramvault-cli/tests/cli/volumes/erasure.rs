@@ -189,3 +189,11 @@ fn down_does_not_follow_a_credential_that_was_delivered_to_the_first_directory()
     assert_refusal(first.run(&["down", "--yes"]), "Pass --volume");
     assert_success(second.write_sector(1, b"second"));
 }
+
+#[test]
+fn the_key_of_one_volume_does_not_permit_the_erasure_of_all() {
+    let directory = tempfile::tempdir().unwrap();
+    let output =
+        create_command("down", directory.path()).args(["--lost=volume.pub", "--all"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot be used with"), "{output:?}");
+}

@@ -59,7 +59,13 @@ impl Cluster {
                 ensure!(is_forced, "--all checks no volume for a signer or a migration, so it needs --force");
                 return self.erase_deployment(|_| true, None);
             }
-            EraseScope::DirectoryVolume | EraseScope::LostVolume => self.find_own_volume()?,
+            EraseScope::DirectoryVolume => self.find_own_volume()?,
+            // The caller has compared it with the volume's key, so it needs no credential.
+            EraseScope::LostVolume => {
+                let id = self.get_volume()?.id;
+                self.hosts.save_volume_id(Some(id))?;
+                Some(id)
+            }
             EraseScope::Volume(name) => {
                 let volume =
                     self.get_layout().list_volumes().into_iter().find(|volume| volume.get_name() == *name);

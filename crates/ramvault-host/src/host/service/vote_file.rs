@@ -1,5 +1,5 @@
 //! The file of a host's votes. A copy from a backup lacks the later ones, so a daemon trusts only the file that its
-//! predecessor has written since the machine's boot (`journal/bugs/restored-votes-decided-two-layouts.md`).
+//! predecessor has last written (`journal/bugs/restored-votes-decided-two-layouts.md`).
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -16,22 +16,18 @@ const MAX_RENAME_DELAY_SECONDS: i64 = 10;
 /// Identifies one write of the file. No copy or restore can set `change_time`.
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Stamp {
-    /// A snapshot of the whole disk keeps the other fields.
-    boot_id: String,
-    device: u64,
     inode: u64,
     change_time: (i64, i64),
 }
 
-pub(super) struct VoteFile<'a> {
+pub(super) struct VoteFile {
     path: PathBuf,
     stamp_path: PathBuf,
-    boot_id: &'a str,
 }
 
-impl<'a> VoteFile<'a> {
-    pub fn new(host_path: &Path, boot_id: &'a str) -> Self {
-        Self { path: host_path.join("votes.json"), stamp_path: host_path.join("votes-stamp.json"), boot_id }
+impl VoteFile {
+    pub fn new(host_path: &Path) -> Self {
+        Self { path: host_path.join("votes.json"), stamp_path: host_path.join("votes-stamp.json") }
     }
 
     pub fn save_acceptor(&self, acceptor: &Acceptor) -> Result<()> {
@@ -65,12 +61,7 @@ impl<'a> VoteFile<'a> {
 
     fn read_stamp(&self) -> Result<Stamp> {
         let metadata = self.path.metadata()?;
-        Ok(Stamp {
-            boot_id: self.boot_id.to_owned(),
-            device: metadata.dev(),
-            inode: metadata.ino(),
-            change_time: (metadata.ctime(), metadata.ctime_nsec()),
-        })
+        Ok(Stamp { inode: metadata.ino(), change_time: (metadata.ctime(), metadata.ctime_nsec()) })
     }
 }
 
@@ -82,13 +73,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_last_file_of_this_boot_needs_no_recovery() {
+    fn only_the_last_file_needs_no_recovery() {
         let root = tempfile::tempdir().unwrap();
-        let file = VoteFile::new(root.path(), "boot");
+        let file = VoteFile::new(root.path());
         assert!(file.load_acceptor().is_recovering, "a missing file passed as no vote");
         file.save_acceptor(&Acceptor::default()).unwrap();
         assert!(!file.load_acceptor().is_recovering);
-        assert!(VoteFile::new(root.path(), "later boot").load_acceptor().is_recovering);
 
         let backup = [&file.path, &file.stamp_path].map(|path| (path, fs::read(path).unwrap()));
         file.save_acceptor(&Acceptor::default()).unwrap();
@@ -99,7 +89,7 @@ mod tests {
     #[test]
     fn a_file_of_an_earlier_release_needs_a_recovery_only_if_it_was_restored() {
         let root = tempfile::tempdir().unwrap();
-        let file = VoteFile::new(root.path(), "boot");
+        let file = VoteFile::new(root.path());
         save_json(&file.path, &Acceptor::default(), 0o600).unwrap();
         assert!(!file.load_acceptor().is_recovering);
         File::open(&file.path).unwrap().set_modified(UNIX_EPOCH).unwrap();

@@ -11,8 +11,8 @@ use crate::agreement::{Acceptor, Phase, Vote, is_acceptor};
 use crate::control::{REQUEST_TIMEOUT, Request, query_hosts};
 
 impl Service {
-    pub(super) fn get_vote_file(&self) -> VoteFile<'_> {
-        VoteFile::new(&self.directory.get_host_path(&self.config.name), &self.boot_id)
+    pub(super) fn get_vote_file(&self) -> VoteFile {
+        VoteFile::new(&self.directory.get_host_path(&self.config.name))
     }
 
     /// The caller holds `change_lock`.
@@ -25,8 +25,7 @@ impl Service {
         let mut acceptor = self.acceptor.lock().clone();
         ensure!(
             !acceptor.is_recovering && acceptor.base_generation == generation,
-            "the host has rebooted, or its files were lost or restored, and it has not recovered its votes from the \
-             other hosts yet"
+            "the host's files were lost or restored, and it has not recovered its votes from the other hosts yet"
         );
         let proposed_layout =
             if let Phase::Accept(proposal) = &phase { Some(proposal.layout.clone()) } else { None };
