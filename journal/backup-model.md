@@ -34,7 +34,7 @@ Each of the 17 mutations in `scripts/mutations/backup-model.toml` fails one of t
 
 It found [an unfinished full backup that a new chain skipped](bugs/new-chain-skipped-an-unfinished-full-backup.md), and [an unwritten sector that became lost](bugs/full-backup-omitted-an-unwritten-sector.md).
 
-Seed 2192 showed that retention can report a missing backup after its count was raised. A full backup that it had kept only for some lost sectors then counts as kept, and refers to a deleted one for another sector. The report is true and nothing is lost, so the model permits it after a lower count.
+Of the seeds 1000 to 2499 and 3000 to 3799, two failed after those fixes. Seed 3362 retried a migration without a delay, before the signer had confirmed a loss. Seed 2192 showed that retention can report a missing backup after its count was raised. A full backup that it had kept only for some lost sectors then counts as kept, and refers to a deleted one for another sector. The report is true and nothing is lost, so the model permits it after a lower count.
 
 ## What it does not reach
 

@@ -107,6 +107,9 @@ impl Run {
                     self.trace(format_args!("  {error:?}"));
                     if let MigrationError::UnreadableSectors { sectors, .. } = &error {
                         migration.discarded_sectors.extend(sectors);
+                    } else {
+                        // A signer refuses at once until it has confirmed the loss of a home.
+                        self.run_for(Duration::from_secs(2));
                     }
                     errors.push(error);
                     assert!(errors.len() < 5, "progress: the migration fails with {errors:?}");
