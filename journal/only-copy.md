@@ -47,7 +47,7 @@ If the successor attaches the home first, the record shows the fenced signer bot
 - A fenced signer keeps the plaintext of a home that it cannot reach, also of keys that are deleted later. A host could already do that by pausing it.
 - A memory shortage during an outage is not relieved, so the kernel may kill the signer. That loses no more than freeing would. The background load stops meanwhile.
 - The read cache grows by up to 1/8, and while homes are silent by up to its own size plus `max_open_operations`. Beyond that it evicts unconfirmed values.
-- A home that has ever had a majority seal attaches up to 2 s later if its previous owner is connected and does not answer. Open: its calls can fail as `Unavailable` meanwhile, apparently because the attach's deadline has passed and they are refused instead of held. `simulate --limit majority --level volume` reports that as `progress` in 3 of 30,000 seeds: 27010186618, 27010192049 and 27010203806.
+- A home that has ever had a majority seal attaches up to 2 s later if its previous owner is connected and does not answer. Its calls [wait for that](bugs/calls-were-refused-during-the-wait-for-an-owner.md).
 - `nbd` signals a lost cache array by closing its socket, and no longer always by its exit.
 - An attach without `--force` needs 10 members without the old signer's session, where 4 sufficed.
 

@@ -109,6 +109,8 @@ pub enum ArrayEvent {
     /// reads as corrupt. The open ones still commit, which then proves only their versions and headers.
     /// It precedes `Fenced` if one record shows both.
     MajoritySealed,
+    /// The array has a quorum, and the attach waits until its connected owner has restored it or has stayed silent.
+    AwaitingRestore,
     Committed {
         token: u64,
     },

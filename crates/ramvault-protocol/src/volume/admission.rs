@@ -333,10 +333,7 @@ impl<C> VolumeState<C> {
     /// Refuses at once what would otherwise hold an operation's slot until its timeout.
     pub(super) fn check_availability(&self, array: usize) -> Result<(), VolumeError> {
         let state = &self.arrays[array];
-        if state.is_refusing
-            || self.is_permanently_unavailable(array)
-            || (!state.is_attached && self.now >= self.attach.deadline)
-        {
+        if state.is_refusing || self.is_permanently_unavailable(array) || self.has_missed_attach(array) {
             return Err(self.create_refusal(array));
         }
         Ok(())

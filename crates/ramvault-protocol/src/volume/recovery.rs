@@ -21,6 +21,8 @@ pub(super) struct Recovery {
     next_retry_time: Timestamp,
     /// Since when the array's writes have paused at the spare limit.
     pub paused_since: Option<Timestamp>,
+    /// Whether this home's attach has had to wait for the previous signer, which `attach_timeout` does not cover.
+    pub has_awaited_restore: bool,
 }
 
 impl<C> VolumeState<C> {
@@ -28,7 +30,13 @@ impl<C> VolumeState<C> {
     pub(super) fn needs_recovery(&self, array: usize) -> bool {
         let state = &self.arrays[array];
         let is_serving = matches!(self.status, VolumeStatus::Serving { .. });
-        state.is_refusing || (is_serving && !state.is_attached && self.now >= self.attach.deadline)
+        state.is_refusing || (is_serving && self.has_missed_attach(array))
+    }
+
+    pub(super) fn has_missed_attach(&self, array: usize) -> bool {
+        let state = &self.arrays[array];
+        let is_awaiting_restore = state.recovery.has_awaited_restore && state.unavailability.is_none();
+        !state.is_attached && self.now >= self.attach.deadline && !is_awaiting_restore
     }
 
     /// Whether a new call may wait for `array`, which is reported unavailable.

@@ -263,6 +263,10 @@ impl<C> VolumeState<C> {
             ArrayEvent::LifecycleChanged => self.handle_lifecycle_changed(array),
             ArrayEvent::WrongLifecycle(lifecycle) => self.handle_inactive_array(array, lifecycle),
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
+            ArrayEvent::AwaitingRestore => {
+                self.arrays[array].recovery.has_awaited_restore = true;
+                self.wake_recovery_waiters(array);
+            }
             ArrayEvent::MajoritySealed => self.handle_majority_seal(array),
             ArrayEvent::Committed { .. } => {}
             ArrayEvent::Fenced { epoch } => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::ArrayWriter;
 use super::attach::State;
 use crate::message::{Body, OwnerQuery};
-use crate::{RESTORE_OBJECTION, Segment, Timestamp};
+use crate::{ArrayEvent, RESTORE_OBJECTION, Segment, Timestamp};
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a hung owner delays the attach of a home that has had a majority seal.
@@ -32,6 +32,7 @@ impl ArrayWriter {
         if !is_needed {
             return;
         }
+        self.events.extend(self.restore_wait.is_none().then_some(ArrayEvent::AwaitingRestore));
         let wait = self.restore_wait.get_or_insert(RestoreWait {
             majority_segment,
             stamp: self.last_stamp,

@@ -219,7 +219,7 @@ impl WriterHistory {
                 self.is_fenced =
                     !(self.may_await_activation && matches!(lifecycle, Lifecycle::Importing { .. }));
             }
-            ArrayEvent::LifecycleChanged | ArrayEvent::MajoritySealed => {}
+            ArrayEvent::LifecycleChanged | ArrayEvent::MajoritySealed | ArrayEvent::AwaitingRestore => {}
             ArrayEvent::Probed(_) | ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}
             ArrayEvent::OwnerQuery { .. } | ArrayEvent::OwnerReport { .. } => {}
         }

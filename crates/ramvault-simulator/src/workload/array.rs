@@ -180,7 +180,8 @@ impl ArrayWorkload {
             ArrayEvent::Probed(_)
             | ArrayEvent::Availability(_)
             | ArrayEvent::Members(_)
-            | ArrayEvent::MajoritySealed => {}
+            | ArrayEvent::MajoritySealed
+            | ArrayEvent::AwaitingRestore => {}
             ArrayEvent::OwnerQuery { .. } | ArrayEvent::OwnerReport { .. } | ArrayEvent::Labels { .. } => {}
         }
     }

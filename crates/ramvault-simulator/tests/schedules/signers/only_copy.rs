@@ -107,3 +107,17 @@ fn a_quorum_that_flaps_does_not_restart_the_wait_for_a_hung_owner() {
     }
     assert_eq!(cluster.get_record(HOME).get_epoch(), 2);
 }
+
+#[test]
+fn a_call_outlasts_the_wait_for_a_hung_owner_after_a_long_outage() {
+    let (mut cluster, mut owner, _) = crash_home_of_idle_signer();
+    let mut successor = take_over_during_outage(&mut cluster, &mut owner);
+    cluster.isolate(&owner.get_writers());
+    successor.run_until(&mut cluster, VolumeConfig::default().attach_timeout, |_| false);
+    recover_home(&mut cluster);
+    successor.run_until(&mut cluster, Duration::from_millis(1_500), |_| false);
+    assert_eq!(cluster.get_record(HOME).get_epoch(), 1, "the wait has ended");
+    let read = successor.submit(Operation::Read { sector: u64::from(SECTOR) + 1 });
+    let result = successor.wait_for_result(&mut cluster, read, OUTAGE_DURATION);
+    assert!(matches!(result, Some(Ok(_))), "{result:?}");
+}
