@@ -9,3 +9,5 @@
 **Fix.** [A domain gains nothing](../upgrade-window.md#failure-domains) until each of its hosts has the current layout. A host then needs one confirmation per start of its daemon to replace its own members. The hosts that an older command has retired remain.
 
 **Tests.** `check_retired_host_keeps_its_capacity` and `check_crash_while_other_daemons_are_down` in `scripts/check-upgrade`, and `a_silent_host_blocks_its_own_domain_and_an_unlisted_retired_one_blocks_all`. The first replaces two simulated tests that were expected to fail. They had no commands, and began with a layout that the commands now refuse.
+
+**A gap in the first fix.** A model tester found that a host with one standby could still get a second, because the rule asked only whether it had any. It now compares each host's count. A count per domain would let the silent host's standby pass to its neighbor. Test: `check_frozen_domain_keeps_its_standby_count`.

@@ -245,6 +245,22 @@ check_retired_host_keeps_its_capacity() {
   erase_volume "$new" --force
 }
 
+# h1 and h14 share a domain, and h14 has a standby already.
+check_frozen_domain_keeps_its_standby_count() {
+  local HOST_COUNT=14 DOMAIN_COUNT=13 initial_count filter='[.arrays[0].standbys[] | select(.host == "h14")] | length'
+  start_hosts "$old"
+  wait_until "$old" create --arrays 1 --sectors 64 --standbys 6 --enclave initial-enclave
+  upgrade_hosts "$new"
+  initial_count=$(query_status "$filter | select(. > 0)")
+  kill_host h1
+  "$new" move --from h1 --dead --to h2 --to h3 --timeout-seconds "$TIMEOUT_SECONDS"
+  "$new" assign-standbys --standbys 6
+  query_status "$filter <= $initial_count" >/dev/null || fail_check "h14 has more than $initial_count standbys of array 0"
+  start_host "$new" h1
+  wait_until query_status 'all(.hosts[]; .error == null)'
+  erase_volume "$new" --force
+}
+
 # Usage: has_logged_voter NAME
 has_logged_voter() {
   grep --quiet role=Voter "$1/hosts/$1/host.log"

@@ -10,7 +10,7 @@ use ramvault_protocol::MemoryPlan;
 
 use super::capacity::{compute_member_bytes, describe_target, has_foreign_slot};
 use super::commit::CONFLICT_MESSAGE;
-use super::upgrade_window::is_standby_gain;
+use super::upgrade_window::count_general_standbys;
 use super::{Cluster, is_drained, is_reachable};
 use crate::control::{ChangeRequest, Request};
 use crate::placement::{CandidateHost, Planner, StandbyDemand, merge_siblings, place_standbys};
@@ -239,11 +239,18 @@ impl Cluster {
         mut new_hosts: Vec<NewStandby>,
         status: &ClusterStatus,
     ) -> Result<()> {
+        // In a frozen domain, a host gets back at most the standbys that `layout` has taken from it.
+        let mut returned_counts = BTreeMap::<(usize, String), usize>::new();
         new_hosts.retain(|NewStandby { arrays, host, is_domain_local }| {
-            !arrays.iter().any(|&array| {
-                is_standby_gain(&base.arrays[array].standbys, host, *is_domain_local)
+            let returned_count = returned_counts.entry((arrays[0], host.clone())).or_default();
+            *returned_count += usize::from(!is_domain_local);
+            let is_refused = |&array: &usize| {
+                let count_standbys =
+                    |layout: &Layout| count_general_standbys(&layout.arrays[array].standbys, host);
+                count_standbys(&layout) + *returned_count > count_standbys(base)
                     && self.is_domain_frozen(status, array, &status.locate_host(host).domain)
-            })
+            };
+            *is_domain_local || !arrays.iter().any(is_refused)
         });
         // A group's standby keeps its address. Other free ones are reused, so that a full port range is no obstacle.
         let is_dropped =

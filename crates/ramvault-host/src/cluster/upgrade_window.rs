@@ -82,16 +82,18 @@ fn list_domain_gains(base: &Layout, layout: &Layout, status: &ClusterStatus) -> 
         member.host != *previous_host && get_domain(&member.host) != get_domain(previous_host)
     });
     let added = layout.iter_standbys().filter(|(array, standby)| {
-        is_standby_gain(&base.arrays[*array].standbys, &standby.host, standby.is_domain_local)
+        let count_standbys =
+            |layout: &Layout| count_general_standbys(&layout.arrays[*array].standbys, &standby.host);
+        count_standbys(layout) > count_standbys(base)
     });
     let hosts = moved.map(|(id, member)| (id.array, &member.host));
     let hosts = hosts.chain(added.map(|(array, standby)| (array, &standby.host)));
     hosts.map(|(array, host)| (array, get_domain(host))).collect()
 }
 
-/// A domain-local standby takes only the slots that its domain has already.
-pub(super) fn is_standby_gain(previous: &[StandbyLayout], host: &str, is_domain_local: bool) -> bool {
-    !is_domain_local && !previous.iter().any(|standby| standby.host == host && !standby.is_domain_local)
+/// Counts the standbys of `host` that any slot can occupy. A domain-local one takes only the slots that its domain has.
+pub(super) fn count_general_standbys(standbys: &[StandbyLayout], host: &str) -> usize {
+    standbys.iter().filter(|standby| standby.host == host && !standby.is_domain_local).count()
 }
 
 /// Returns a host that may be in `domain` with an outdated layout. One that `hosts` omits may be in any domain.
