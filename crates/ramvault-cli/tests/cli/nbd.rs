@@ -212,20 +212,38 @@ fn nbd_short_outage() {
     assert!(succeeded, "{output}");
 }
 
-#[test]
-fn a_server_stops_during_an_outage() {
-    let cluster = TestCluster::start(1, SECTOR_COUNT);
-    let mut export = Export::start(&cluster);
+/// Pauses every member, and sends SIGTERM while the server holds `request`. Returns the paused processes.
+fn stop_during_outage(cluster: &TestCluster, export: &Export, request: &str) -> Vec<u32> {
     let pids: Vec<_> = cluster.get_status().iter_members().filter_map(|member| member.pid).collect();
     pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
     let (succeeded, output) = std::thread::scope(|scope| {
-        let client = scope.spawn(|| export.run_qemu_io(&["write 0 4k"]));
-        crate::support::wait_until("the write is held", || export.is_holding.load(Ordering::Relaxed));
+        let client = scope.spawn(|| export.run_qemu_io(&[request]));
+        crate::support::wait_until("the request is held", || export.is_holding.load(Ordering::Relaxed));
         send_signal(export.server.id(), Signal::TERM);
         client.join().unwrap()
     });
     assert!(!succeeded && output.contains("after transport endpoint shutdown"), "{output}");
+    pids
+}
+
+#[test]
+fn a_server_without_a_sector_in_memory_exits_during_an_outage() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let mut export = Export::start(&cluster);
+    let pids = stop_during_outage(&cluster, &export, "read 0 4k");
+    crate::support::wait_until("the server exits", || export.server.try_wait().unwrap().is_some());
+    assert!(export.server.wait().unwrap().success());
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+}
+
+#[test]
+fn a_server_stops_during_an_outage() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let mut export = Export::start(&cluster);
+    let pids = stop_during_outage(&cluster, &export, "write 0 4k");
     // A majority seal could commit the open write without its body, which only the server has.
+    // The sleep exceeds every bounded wait of the exit.
+    std::thread::sleep(Duration::from_secs(4));
     assert!(!export.get_path("socket").exists() && export.server.try_wait().unwrap().is_none());
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
     assert!(export.server.wait().unwrap().success());

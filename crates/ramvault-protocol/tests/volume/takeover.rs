@@ -45,6 +45,22 @@ fn a_standby_waits_while_the_owner_restores_an_array() {
 }
 
 #[test]
+fn a_standby_does_not_wait_for_the_restore_of_a_silent_array_of_which_the_owner_has_no_body() {
+    let mut simulation = create_simulation(WriteRouting::AlwaysDirect);
+    let writer = simulation.attach_signer();
+    simulation.commit_writes(writer, 0..64);
+    let owner = simulation.attach_signer();
+    simulation.arrays[CACHE].is_owner_connected = true;
+    simulation.lose_all_bodies(owner, 1);
+    simulation.deliver_event(owner, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    let unavailable_arrays = query_owner(&mut simulation, owner).unwrap();
+    let standby = simulation.start_signer();
+    simulation.deliver_event(standby, CACHE, ArrayEvent::OwnerReport { unavailable_arrays });
+    simulation.run_all_arrays(standby);
+    assert_eq!(simulation.arrays[CACHE].owner_epoch, 3);
+}
+
+#[test]
 fn a_signer_reports_no_silent_home_while_it_changes_the_lifecycle() {
     for (is_activating, expected) in [(false, Some(vec![1])), (true, None)] {
         let mut simulation = create_simulation(WriteRouting::Automatic);
