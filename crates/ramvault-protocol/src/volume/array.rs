@@ -117,6 +117,14 @@ impl ArrayState {
         })
     }
 
+    /// Returns the values that only the open writes hold. A seal can leave any of them as its sector's last write.
+    pub fn iter_open_values(&self) -> impl Iterator<Item = (EntryKey, &SectorValue)> {
+        self.open_writes.iter().filter_map(|write| match &write.kind {
+            WriteKind::Line(value) | WriteKind::Direct(Some(value)) => Some((write.entry, value)),
+            _ => None,
+        })
+    }
+
     /// Keeps the commits of the open write-backs from releasing their lines, and returns their entries and versions.
     pub fn cancel_open_write_backs(&mut self) -> Vec<(EntryKey, VolumeVersion)> {
         Vec::from_iter(self.open_writes.iter_mut().filter_map(|write| {

@@ -31,6 +31,8 @@ struct KeptArray {
     is_available: bool,
     last_write_token: u64,
     has_open_rewrites: bool,
+    /// By sector, the values that the open writes had replaced in memory at the fencing.
+    replaced_values: Vec<(u64, SectorValue)>,
 }
 
 pub(super) struct FencedValues {
@@ -74,9 +76,20 @@ impl<C> VolumeState<C> {
                 };
                 let state = &self.arrays[array];
                 let (is_available, last_write_token) = (!state.is_refusing, state.commits.get_last_token());
+                let replaced_values = Vec::from_iter(state.iter_open_values().filter_map(|(key, value)| {
+                    let entry = &self.sectors[key];
+                    (entry.value.as_ref().map(|newest| newest.version) != Some(value.version))
+                        .then(|| (entry.sector.into(), value.clone()))
+                }));
                 kept_arrays.insert(
                     array,
-                    KeptArray { phase, is_available, last_write_token, has_open_rewrites: false },
+                    KeptArray {
+                        phase,
+                        is_available,
+                        last_write_token,
+                        has_open_rewrites: false,
+                        replaced_values,
+                    },
                 );
             }
         }
@@ -97,7 +110,9 @@ impl<C> VolumeState<C> {
         let Some(kept) = values.kept_arrays.get_mut(&array) else { return };
         match (event, kept.phase) {
             (ArrayEvent::MajoritySealed, _) => kept.phase = Phase::Restoring { next_index: 0 },
-            (ArrayEvent::Fenced { .. }, Phase::Restoring { .. }) => kept.phase = Phase::AwaitingOffer,
+            (ArrayEvent::Fenced { .. } | ArrayEvent::WrongLifecycle(_), Phase::Restoring { .. }) => {
+                kept.phase = Phase::AwaitingOffer
+            }
             (ArrayEvent::Fenced { .. } | ArrayEvent::WrongLifecycle(_) | ArrayEvent::LifecycleChanged, _) => {
                 self.release_fenced_array(array)
             }
@@ -133,6 +148,7 @@ impl<C> VolumeState<C> {
             is_available: true,
             has_open_rewrites: has_open_rewrites @ false,
             last_write_token,
+            ..
         }) = values.kept_arrays.get_mut(&home)
         else {
             return;
@@ -164,6 +180,7 @@ impl<C> VolumeState<C> {
         let arrays = values.kept_arrays.iter().filter(|(_, kept)| kept.phase == Phase::AwaitingOffer);
         let (arrays, mut copies) = (Vec::from_iter(arrays.map(|(&array, _)| array)), Vec::new());
         for &array in &arrays {
+            copies.extend_from_slice(&values.kept_arrays[&array].replaced_values);
             if array == self.layout.cache_array() {
                 // The line has one of the two, because an open write may have committed.
                 for (_, entry) in values.sectors.iter().filter(|(_, entry)| entry.line.is_some()) {

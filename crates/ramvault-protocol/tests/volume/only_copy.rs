@@ -290,3 +290,32 @@ fn a_fenced_signer_restores_a_sector_whose_new_line_has_not_committed() {
     assert!(may_drop_values(&mut simulation, owner, &[0]));
     assert_eq!(simulation.verify_successor().1, []);
 }
+
+#[test]
+fn the_offer_has_every_value_beneath_open_writes() {
+    for write_routing in [WriteRouting::AlwaysDirect, WriteRouting::Automatic] {
+        for stored_count in 0..=2 {
+            let mut simulation =
+                Simulation::new(64, 2, 16, VolumeConfig { write_routing, ..VolumeConfig::default() });
+            let (owner, sector) = (simulation.attach_signer(), simulation.find_sectors(0)[0]);
+            let array = if write_routing == WriteRouting::AlwaysDirect { 0 } else { CACHE };
+            simulation.commit_writes(owner, [sector]);
+            (0..2).for_each(|_| _ = simulation.write(owner, sector));
+            // The seal keeps only the first writes, and the owner's rewrite comes too late.
+            let cell_count = simulation.arrays[array].cells.len() as u32;
+            simulation.seal_array(owner, array, stored_count, 0..cell_count);
+            let (successor, lost_sectors) = simulation.verify_successor();
+            assert_eq!(lost_sectors, [sector]);
+            simulation.read(owner, sector);
+            simulation.run_all_arrays(owner);
+            let copies = simulation.signers[owner].state.take_unrestored_copies();
+            simulation.submit(successor, Operation::OfferCopies { copies, mode: OfferMode::Restore });
+            simulation.run_all_arrays(successor);
+            assert_eq!(
+                simulation.verify_successor().1,
+                [],
+                "{write_routing:?}, {stored_count} stored writes"
+            );
+        }
+    }
+}
