@@ -4,8 +4,9 @@ use std::io::Write;
 use std::sync::mpsc;
 use std::thread::Builder;
 use std::time::Duration;
+use std::{mem, ptr};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use ramvault::Volume;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -17,20 +18,37 @@ const PRINT_TIMEOUT: Duration = Duration::from_millis(100);
 /// It exceeds the wait of `close_log`.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Handles SIGINT and SIGTERM from now on. The future ends at the first.
+/// Handles SIGINT, SIGTERM and SIGHUP from now on. The future ends at the first.
 pub fn watch_stop_signals() -> std::io::Result<impl Future<Output = ()>> {
+    watch_signals(true)
+}
+
+/// Tokio never removes a handler, so a SIGHUP without a watcher has no effect once there has been one.
+fn watch_signals(includes_hangup: bool) -> std::io::Result<impl Future<Output = ()>> {
+    // A handler would override the disposition that `nohup` has set.
+    let is_hangup_watched = includes_hangup && !is_signal_ignored(libc::SIGHUP);
+    let mut hangup = is_hangup_watched.then(|| signal(SignalKind::hangup())).transpose()?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     Ok(async move {
         tokio::select! {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
+            Some(()) = async { hangup.as_mut()?.recv().await } => {}
         }
     })
 }
 
+pub fn is_signal_ignored(signal: libc::c_int) -> bool {
+    // SAFETY: all zeros is a valid `sigaction`, and without a new action the call only writes to `action`.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        libc::sigaction(signal, ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
 /// Closes `volume`, whose open operations get `timeout`. While it may have the only copy of a sector, that takes until
-/// a stop signal that follows both an earlier one and a warning.
+/// a SIGINT or SIGTERM that follows both an earlier stop signal and a warning.
 pub async fn close_served_volume(
     volume: &Volume,
     timeout: Duration,
@@ -38,12 +56,18 @@ pub async fn close_served_volume(
 ) -> anyhow::Result<()> {
     let forcing_signal = async {
         if !has_stop_signal {
-            warn_until_signal(volume, "send SIGTERM, and again after the next warning").await?;
+            warn_until_signal(volume, "send SIGTERM, and again after the next warning", true).await?;
         }
-        warn_until_signal(volume, "send SIGTERM again").await
+        // A closed terminal sends SIGHUP more than once, and is no decision to drop sectors.
+        warn_until_signal(volume, "send SIGTERM again", false).await
     };
     tokio::select! {
-        result = volume.close_with_timeout(timeout) => return Ok(result?),
+        result = volume.close_with_timeout(timeout) => {
+            return result.map_err(|error| match volume.get_metrics().only_copy_sector_count {
+                0 => error.into(),
+                count => anyhow!("the close dropped what may be the only copy of {count} sectors: {error}"),
+            });
+        }
         result = forcing_signal => result?,
     }
     let sector_count = volume.force_close(Duration::ZERO).await?;
@@ -55,12 +79,16 @@ pub async fn close_served_volume(
     Ok(())
 }
 
-async fn warn_until_signal(volume: &Volume, forcing_advice: &str) -> std::io::Result<()> {
+async fn warn_until_signal(
+    volume: &Volume,
+    forcing_advice: &str,
+    includes_hangup: bool,
+) -> std::io::Result<()> {
     tokio::time::sleep(WARNING_DELAY).await;
     while volume.get_metrics().only_copy_sector_count == 0 {
         tokio::time::sleep(WARNING_DELAY).await;
     }
-    let mut stop = std::pin::pin!(watch_stop_signals()?);
+    let mut stop = std::pin::pin!(watch_signals(includes_hangup)?);
     loop {
         let metrics = volume.get_metrics();
         let successor_advice = if metrics.is_fenced {

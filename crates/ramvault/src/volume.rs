@@ -454,7 +454,8 @@ impl Volume {
     /// [`only_copy_sector_count`](MetricsSnapshot::only_copy_sector_count) is above 0, and only
     /// [`force_close`](Self::force_close) ends the wait. So close the volume before the process exits.
     ///
-    /// Without a close, `ramvault down` needs `--force`. It fails only if an I/O thread has failed.
+    /// Without a close, `ramvault down` needs `--force`. It fails if an I/O thread has failed, or if the volume of a
+    /// fenced signer is retired or lost before it takes the only copy. `only_copy_sector_count` then keeps their number.
     pub fn close(&self) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         self.close_with_timeout(Duration::MAX)
     }
@@ -465,7 +466,8 @@ impl Volume {
         &self,
         timeout: Duration,
     ) -> impl Future<Output = Result<(), Error>> + Send + use<> {
-        self.start_close(timeout, false)
+        let (close, driver) = (self.start_close(timeout, false), Arc::clone(self.get_driver()));
+        async move { close.await.and_then(|()| driver.offer_error.get().cloned().map_or(Ok(()), Err)) }
     }
 
     /// Like [`close_with_timeout`](Self::close_with_timeout), but it **drops the only copy of sectors**, and ends any

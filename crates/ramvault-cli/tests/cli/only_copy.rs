@@ -1,17 +1,22 @@
 //! What ends a signer process, and what does not while that may have the only copy of a sector.
 
-use std::io::{BufRead, BufReader, Write};
+mod fenced;
+mod hangup;
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use ramvault::{Error, OnlineMigrationSpec, Options, Volume, block_on};
 use ramvault_host::ArrayState;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::example_signer::process::create_signer_command;
+use crate::support::alerts::scrape_address;
 use crate::support::{
     Signal, TIMEOUT, TestCluster, assert_success, get_ramvault_path, send_signal, wait_until,
 };
@@ -24,15 +29,22 @@ const WARNING: &str = "may have the only copy";
 struct Server {
     child: Child,
     log: Receiver<String>,
+    /// `None` unless standard output is a pipe.
+    answers: Option<Receiver<String>>,
+}
+
+fn forward_lines(pipe: impl Read + Send + 'static) -> Receiver<String> {
+    let (sender, receiver) = mpsc::channel();
+    let mut lines = BufReader::new(pipe).lines().map_while(Result::ok);
+    std::thread::spawn(move || lines.try_for_each(|line| sender.send(line)));
+    receiver
 }
 
 impl Server {
     fn spawn(command: &mut Command) -> Self {
         let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
-        let (sender, log) = mpsc::channel();
-        let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map_while(Result::ok);
-        std::thread::spawn(move || lines.try_for_each(|line| sender.send(line)));
-        Self { child, log }
+        let log = forward_lines(child.stderr.take().unwrap());
+        Self { answers: child.stdout.take().map(forward_lines), child, log }
     }
 
     fn start(cluster: &TestCluster, subcommand: &str) -> Self {
@@ -42,9 +54,17 @@ impl Server {
     }
 
     #[track_caller]
-    fn wait_for_line(&self, text: &str) {
-        let mut lines = std::iter::from_fn(|| self.log.recv_timeout(TIMEOUT).ok());
-        assert!(lines.any(|line| line.contains(text)), "the server did not log `{text}`");
+    fn wait_for_line(&self, text: &str) -> String {
+        let log = std::iter::from_fn(|| self.log.recv_timeout(TIMEOUT).ok());
+        let mut lines = log.inspect(|line| eprintln!("{line}"));
+        lines.find(|line| line.contains(text)).unwrap_or_else(|| panic!("the server did not log `{text}`"))
+    }
+
+    /// Returns the example signer's answer.
+    #[track_caller]
+    fn send_request(&self, request: &Value) -> String {
+        writeln!(self.child.stdin.as_ref().unwrap(), "{request}").unwrap();
+        self.answers.as_ref().unwrap().recv_timeout(TIMEOUT).expect("the signer did not answer")
     }
 
     fn terminate(&self) {
@@ -105,11 +125,51 @@ fn assert_no_sector_is_lost(volume: &Volume) {
 }
 
 /// Reads every sector through the socket, so that the server has it in memory.
-fn start_loaded_nbd_server(cluster: &TestCluster) -> Server {
-    let server = Server::start(cluster, "nbd");
+fn load_nbd_server(cluster: &TestCluster) {
     let uri = format!("nbd+unix:///?socket={}", get_socket_path(cluster).display());
     assert_success(Command::new("qemu-io").args(["-f", "raw", &uri, "-c", "read 0 256k"]).output().unwrap());
+}
+
+fn start_loaded_nbd_server(cluster: &TestCluster) -> Server {
+    let server = Server::start(cluster, "nbd");
+    load_nbd_server(cluster);
     server
+}
+
+#[track_caller]
+fn wait_for_metric(address: SocketAddr, sample: &str) {
+    wait_until(sample, || scrape_address(address).lines().any(|line| line == sample));
+}
+
+/// Returns a `serve` that has every sector in memory, and the address of its metrics.
+fn start_loaded_serve(cluster: &TestCluster) -> (Server, SocketAddr) {
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut command = cluster.command("serve");
+    command.arg("--socket").arg(get_socket_path(cluster)).arg(format!("--metrics-address={address}"));
+    let server = Server::spawn(&mut command);
+    server.wait_for_line("Serving");
+    wait_for_metric(address, "ramvault_client_unloaded_sectors 0");
+    (server, address)
+}
+
+/// Also returns the directory of the backups.
+fn create_serve_command_with_backups(cluster: &TestCluster) -> (Command, PathBuf) {
+    let [identity, recipient, backups] =
+        ["identity", "identity.pub", "backups"].map(|name| cluster.directory().join(name));
+    assert_success(Command::new(get_ramvault_path()).arg("backup-key").arg(identity).output().unwrap());
+    let mut command = cluster.command("serve");
+    command.arg("--socket").arg(get_socket_path(cluster)).arg("--backup-seconds=3600");
+    command.arg("--backup-recipient").arg(recipient).arg("--backup-dir").arg(&backups);
+    (command, backups)
+}
+
+fn wait_for_first_backup(backups: &Path) -> PathBuf {
+    let find_first_backup = || {
+        let entries = std::fs::read_dir(backups).ok()?.flatten();
+        entries.map(|entry| entry.path().join("0000000001-full")).find(|path| path.exists())
+    };
+    wait_until("the first backup exists", || find_first_backup().is_some());
+    find_first_backup().unwrap()
 }
 
 #[test]
@@ -166,16 +226,7 @@ fn a_signal_ends_a_server_only_after_the_recovery() {
 fn a_second_signal_ends_serve_and_reports_the_only_copy() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     block_on(fill_home(&cluster).close()).unwrap();
-    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let mut command = cluster.command("serve");
-    command.arg("--socket").arg(get_socket_path(&cluster)).arg(format!("--metrics-address={address}"));
-    let mut server = Server::spawn(&mut command);
-    server.wait_for_line("Serving");
-    wait_until("the volume is loaded", || {
-        let mut stream = std::net::TcpStream::connect(address).unwrap();
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        std::io::read_to_string(stream).unwrap().contains("ramvault_client_unloaded_sectors 0")
-    });
+    let (mut server, _) = start_loaded_serve(&cluster);
     crash_home(&cluster);
     server.terminate();
     server.wait_for_line("may have the only copy of 64 sectors");
@@ -203,13 +254,7 @@ fn an_idle_nbd_server_closes_its_socket_but_keeps_its_sectors_while_the_cache_ar
 fn a_signal_ends_the_example_signer_only_after_the_cache_array_has_answered() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     let mut signer = Server::spawn(&mut create_signer_command(&cluster));
-    writeln!(
-        signer.child.stdin.as_ref().unwrap(),
-        "{}",
-        json!({ "create": { "wallet": 1, "balance": 100 } })
-    )
-    .unwrap();
-    let answer = BufReader::new(signer.child.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    let answer = signer.send_request(&json!({ "create": { "wallet": 1, "balance": 100 } }));
     assert!(answer.contains("ok"), "{answer}");
     let pids = pause_cache_array(&cluster);
     signer.terminate();
@@ -259,19 +304,9 @@ fn a_signer_migrates_a_lost_home_from_its_memory() {
 #[test]
 fn a_hung_backup_disk_does_not_keep_serve_attached() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
-    let [identity, recipient, backups] =
-        ["identity", "identity.pub", "backups"].map(|name| cluster.directory().join(name));
-    assert_success(Command::new(get_ramvault_path()).arg("backup-key").arg(identity).output().unwrap());
-    let mut command = cluster.command("serve");
-    command.arg("--socket").arg(get_socket_path(&cluster)).arg("--backup-seconds=3600");
-    let mut server =
-        Server::spawn(command.arg("--backup-recipient").arg(recipient).arg("--backup-dir").arg(&backups));
-    let find_first_backup = || {
-        let entries = std::fs::read_dir(&backups).ok()?.flatten();
-        entries.map(|entry| entry.path().join("0000000001-full")).find(|path| path.exists())
-    };
-    wait_until("the first backup exists", || find_first_backup().is_some());
-    let directory = find_first_backup().unwrap().with_file_name("0000000002-incremental");
+    let (mut command, backups) = create_serve_command_with_backups(&cluster);
+    let mut server = Server::spawn(&mut command);
+    let directory = wait_for_first_backup(&backups).with_file_name("0000000002-incremental");
     std::fs::create_dir(&directory).unwrap();
     let manifest = std::fs::File::create(directory.join("manifest")).unwrap();
     // The lease blocks another process's `open` for 45 s. Without an owner, it sends this one no SIGIO.
@@ -293,13 +328,13 @@ fn a_server_whose_standard_error_is_full_serves_and_exits() {
     writer.write_all(&vec![b'x'; capacity]).unwrap();
     let mut command = cluster.command("serve");
     let child = command.arg("--socket").arg(get_socket_path(&cluster)).stderr(writer).spawn().unwrap();
-    let mut server = Server { child, log: mpsc::channel().1 };
+    let mut server = Server { child, log: mpsc::channel().1, answers: None };
     cluster.wait_for_status(|status| status.is_signer_connected());
     // The server's first HTTP/2 frame.
     let mut stream = std::os::unix::net::UnixStream::connect(get_socket_path(&cluster)).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").unwrap();
-    std::io::Read::read_exact(&mut stream, &mut [0; 9]).unwrap();
+    stream.read_exact(&mut [0; 9]).unwrap();
     drop(stream);
     server.terminate();
     assert_eq!(server.wait_for_exit(), Some(0));

@@ -70,8 +70,8 @@ enum Request {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    // The backup loop logs its failures.
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
+    // The backup loop logs its failures. Reporting a failed write to a closed terminal would panic.
+    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).log_internal_errors(false).init();
     let load_settings = |credential_path: &str, addresses_path, is_standby| {
         let (credential, addresses) = load_volume_files(credential_path, addresses_path)?;
         let setup = arguments.backup.prepare_signer((&credential, credential_path.as_ref()), is_standby)?;

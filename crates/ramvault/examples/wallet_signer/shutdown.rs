@@ -5,9 +5,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
+use std::{mem, ptr};
 
 use ramvault::{Error, Volume};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 const WARNING_DELAY: Duration = Duration::from_secs(1);
@@ -38,7 +39,12 @@ pub fn close_volume(volume: &Volume) -> Result<(), Error> {
             }
         }
     });
-    ramvault::block_on(volume.close())
+    ramvault::block_on(volume.close()).inspect_err(|error| {
+        let sector_count = volume.get_metrics().only_copy_sector_count;
+        tracing::error!(
+            "the close failed, and dropped what may be the only copy of {sector_count} sectors: {error}"
+        );
+    })
 }
 
 /// Answers the requests that arrive after the main thread has stopped reading, so that no caller waits for the exit.
@@ -64,7 +70,9 @@ pub fn exit_when_fenced(volume: &Volume) {
 }
 
 pub fn exit_on_stop_signal(volume: &Volume) -> std::io::Result<()> {
-    let (mut signals, volume) = (Signals::new([SIGINT, SIGTERM])?, volume.clone());
+    // A handler would override the disposition that `nohup` has set.
+    let hangup = (!is_signal_ignored(SIGHUP)).then_some(SIGHUP);
+    let (mut signals, volume) = (Signals::new(hangup.into_iter().chain([SIGINT, SIGTERM]))?, volume.clone());
     std::thread::spawn(move || {
         let Some(signal) = signals.forever().next() else { return };
         let closing_volume = volume.clone();
@@ -73,10 +81,19 @@ pub fn exit_on_stop_signal(volume: &Volume) -> std::io::Result<()> {
             close_volume(&closing_volume).ok();
             std::process::exit(128 + signal)
         });
-        signals.forever().find(|_| HAS_WARNED.load(SeqCst));
+        // A closed terminal sends SIGHUP more than once, and is no decision to drop sectors.
+        signals.forever().find(|&signal| signal != SIGHUP && HAS_WARNED.load(SeqCst));
         let sector_count = volume.get_metrics().only_copy_sector_count;
         tracing::error!("a second signal dropped what may be the only copy of {sector_count} sectors");
         std::process::exit(1)
     });
     Ok(())
+}
+
+fn is_signal_ignored(signal: libc::c_int) -> bool {
+    // SAFETY: all zeros is a valid `sigaction`, and without a new action the call only writes to `action`.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        libc::sigaction(signal, ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    }
 }

@@ -45,7 +45,9 @@ pub(super) enum Input {
         sender: oneshot::Sender<Error>,
     },
     Close(CloseOptions, oneshot::Sender<()>),
-    OffersFinished,
+    OffersFinished {
+        refused_count: u64,
+    },
     /// Whether the whole volume should stay in memory.
     KeepVolume(bool),
     Migration(MigrationInput),

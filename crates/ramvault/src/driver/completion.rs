@@ -119,7 +119,8 @@ impl Owner {
         snapshot.dirty_line_count = self.volume.get_dirty_count() as u64;
         snapshot.unloaded_sector_count = self.volume.get_unloaded_count();
         snapshot.unrestored_sector_count = self.volume.get_unrestored_count();
-        snapshot.only_copy_sector_count = self.volume.get_only_copy_count() + self.offers.get_copy_count();
+        snapshot.only_copy_sector_count =
+            self.volume.get_only_copy_count() + self.offers.get_copy_count() + self.offers.refused_count;
         snapshot.backfill_sector_count = self.volume.get_backfill_count();
         snapshot.is_fenced =
             matches!(self.volume.get_status(), VolumeStatus::Failed(_)) && !self.volume.is_holding_calls();

@@ -80,7 +80,7 @@ impl Driver {
             }
             Input::CancelUpdate(_)
             | Input::WaitFenced { .. }
-            | Input::OffersFinished
+            | Input::OffersFinished { .. }
             | Input::KeepVolume(_) => {}
         }
     }

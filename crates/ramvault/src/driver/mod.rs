@@ -77,6 +77,8 @@ pub(crate) struct Driver {
     pub successor_id: OnceLock<crate::VolumeId>,
     /// When `start_close` was first called. A cutover holds that input.
     pub close_time: OnceLock<Instant>,
+    /// Why the volume will never take the copies that the close has offered.
+    pub offer_error: OnceLock<crate::Error>,
 }
 
 impl Driver {
@@ -95,6 +97,7 @@ impl Driver {
             successor: OnceLock::new(),
             successor_id: OnceLock::new(),
             close_time: OnceLock::new(),
+            offer_error: OnceLock::new(),
         }
     }
 
@@ -185,7 +188,7 @@ impl Driver {
             Input::Close(..)
             | Input::CancelUpdate(_)
             | Input::WaitFenced { .. }
-            | Input::OffersFinished
+            | Input::OffersFinished { .. }
             | Input::KeepVolume(_) => {}
         }
     }

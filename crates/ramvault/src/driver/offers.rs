@@ -31,6 +31,8 @@ pub(super) struct Offers {
     queued_copies: Copies,
     /// The number of copies that the thread has, and a sender whose drop ends it.
     thread: Option<(usize, oneshot::Sender<()>)>,
+    /// The copies that a retired or lost volume has refused. They are dropped, and hold no close back.
+    pub refused_count: u64,
 }
 
 impl Offers {
@@ -38,8 +40,9 @@ impl Offers {
         (self.queued_copies.len() + self.thread.as_ref().map_or(0, |(count, _)| *count)) as u64
     }
 
-    pub fn handle_thread_exit(&mut self) {
+    pub fn handle_thread_exit(&mut self, refused_count: u64) {
         self.thread = None;
+        self.refused_count += refused_count;
     }
 }
 
@@ -59,11 +62,16 @@ impl Owner {
                 learned.iter().for_each(|learned| address.clone_from(learned));
             }
         }
-        let (copies, driver) = (offers.queued_copies.clone(), Arc::clone(&self.driver));
+        let (mut copies, driver) = (offers.queued_copies.clone(), Arc::clone(&self.driver));
         let (stop_sender, stop_receiver) = oneshot::channel();
         let run_thread = move || {
-            offer_until_stopped(&files.0, &addresses, copies, stop_receiver);
-            driver.send_input(Input::OffersFinished);
+            let mut refused_count = 0;
+            if let Err(error) = offer_until_stopped(&files.0, &addresses, &mut copies, stop_receiver) {
+                driver.offer_error.get_or_init(|| error);
+                refused_count = copies.len() as u64;
+            }
+            drop(copies);
+            driver.send_input(Input::OffersFinished { refused_count });
         };
         // Otherwise the copies stay queued, and hold the close back.
         if Builder::new().name("ramvault-offer".into()).spawn(run_thread).is_ok() {
@@ -72,22 +80,24 @@ impl Owner {
     }
 }
 
+/// Fails only if the volume will never take `copies`.
 fn offer_until_stopped(
     credential: &Credential,
     addresses: &Addresses,
-    mut copies: Copies,
+    copies: &mut Copies,
     mut stop: oneshot::Receiver<()>,
-) {
+) -> Result<(), Error> {
     loop {
-        match block_on(select(&mut stop, pin!(attach_and_offer(credential, addresses, &mut copies)))) {
+        match block_on(select(&mut stop, pin!(attach_and_offer(credential, addresses, copies)))) {
+            Either::Left(_) => return Ok(()),
             // Only a lost cache array, or a retirement, ends the attach in this way.
-            Either::Left(_) | Either::Right((Err(Error::Lost { .. } | Error::InvalidArgument(_)), _)) => {
-                return;
+            Either::Right((Err(error @ (Error::Lost { .. } | Error::InvalidArgument(_))), _)) => {
+                return Err(error);
             }
             Either::Right(_) => {}
         }
         if copies.is_empty() {
-            return;
+            return Ok(());
         }
         std::thread::sleep(RETRY_INTERVAL);
     }

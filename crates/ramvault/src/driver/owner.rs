@@ -232,7 +232,7 @@ impl Owner {
             Input::Close(options, sender) => self.begin_close(options, sender),
             Input::KeepVolume(true) => self.volume.start_keeping_volume(),
             Input::KeepVolume(false) => self.volume.stop_keeping_volume(),
-            Input::OffersFinished => self.offers.handle_thread_exit(),
+            Input::OffersFinished { refused_count } => self.offers.handle_thread_exit(refused_count),
         }
     }
 

@@ -1,0 +1,189 @@
+//! A signer that was paused during a majority seal, and is fenced with the only copy of a home.
+
+use ramvault::{InvalidArgument, Lifecycle};
+use ramvault_host::ClusterStatus;
+
+use super::*;
+use crate::support::LITERAL;
+use crate::support::deployment::TestDeployment;
+
+/// A standby attaches within 30 ms of its owner's last session.
+const TAKEOVER_TIME: Duration = Duration::from_secs(3);
+
+fn start_two_homes() -> TestCluster {
+    TestCluster::start_with(&["--arrays", "2", "--sectors", &SECTOR_COUNT.to_string(), LITERAL])
+}
+
+fn get_cache_epoch(status: &ClusterStatus) -> u32 {
+    status.arrays.last().unwrap().members.iter().map(|member| member.report.epoch).max().unwrap()
+}
+
+/// Seals every home without its bodies while `server` is paused.
+fn pause_and_recover_homes(cluster: &TestCluster, server: &Server) {
+    send_signal(server.child.id(), Signal::STOP);
+    let homes = 0..cluster.get_array_count() - 1;
+    cluster
+        .kill_members(&Vec::from_iter(homes.clone().flat_map(|home| (0..4).map(move |slot| (home, slot)))));
+    cluster.wait_for_status(|status| {
+        status.arrays[homes.clone()].iter().all(|array| array.state == ArrayState::Recoverable)
+    });
+    recover_home(cluster);
+}
+
+/// Returns the successor of `server`, which has attached every home and finds every sector lost.
+fn fence_after_recovery(cluster: &TestCluster, server: &Server) -> Volume {
+    pause_and_recover_homes(cluster, server);
+    let successor = cluster.attach();
+    for sector in 0..SECTOR_COUNT {
+        assert!(matches!(successor.read(sector).wait(), Err(Error::Corrupt { .. })));
+    }
+    send_signal(server.child.id(), Signal::CONT);
+    successor
+}
+
+/// Returns a `serve` that has the only copy of every sector, and its successor.
+fn start_fenced_serve(cluster: &TestCluster) -> (Server, Volume) {
+    block_on(fill_home(cluster).close()).unwrap();
+    let (server, address) = start_loaded_serve(cluster);
+    let successor = fence_after_recovery(cluster, &server);
+    wait_for_metric(address, "ramvault_client_fenced 1");
+    (server, successor)
+}
+
+#[test]
+fn a_fenced_server_attaches_only_at_its_close() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let (mut server, successor) = start_fenced_serve(&cluster);
+    block_on(successor.close()).unwrap();
+    std::thread::sleep(TAKEOVER_TIME);
+    assert_eq!(get_cache_epoch(&cluster.get_status()), 3, "the fenced server has attached");
+    server.terminate();
+    assert_eq!(server.wait_for_exit(), Some(0));
+    assert_no_sector_is_lost(&cluster.attach());
+}
+
+#[test]
+fn a_lost_home_does_not_end_the_offer_to_another_home() {
+    let cluster = start_two_homes();
+    let (mut server, successor) = start_fenced_serve(&cluster);
+    cluster.kill_members(&Vec::from_iter((0..7).map(|slot| (HOME, slot))));
+    cluster.wait_for_status(|status| status.arrays[HOME].state == ArrayState::Lost);
+    block_on(successor.close()).unwrap();
+    server.terminate();
+    server.wait_for_exit();
+    let (volume, mut restored_count) = (cluster.attach(), 0);
+    for sector in 0..SECTOR_COUNT {
+        match volume.read(sector).wait() {
+            Err(Error::Lost { .. }) => continue,
+            result => assert_eq!(result.unwrap().data().unwrap()[0], sector as u8),
+        }
+        restored_count += 1;
+    }
+    assert_eq!(restored_count, SECTOR_COUNT / 2);
+}
+
+#[test]
+fn the_offer_reaches_members_that_have_all_moved_since_the_attach() {
+    let deployment = TestDeployment::start(&["a", "b", "c", "d", "e", "f", "g"].repeat(2), "");
+    let (cluster, _hosts) =
+        deployment.create_volume(&["--arrays", "1", "--sectors", &SECTOR_COUNT.to_string(), LITERAL]);
+    let [old_hosts, new_hosts] =
+        [0..7, 7..14].map(|indexes| Vec::from_iter(indexes.map(|index| format!("h{index}"))));
+    let move_hosts = |sources: &[String], targets: &[String]| {
+        for source in sources {
+            assert_success(cluster.run(&[
+                "move",
+                "--margin=2",
+                "--from",
+                source,
+                "--to",
+                &targets.join(","),
+            ]));
+        }
+        cluster.wait_until_healthy();
+    };
+    move_hosts(&new_hosts, &old_hosts);
+    block_on(fill_home(&cluster).close()).unwrap();
+    let (mut server, address) = start_loaded_serve(&cluster);
+    move_hosts(&old_hosts, &new_hosts);
+    cluster.wait_for_status(|status| status.iter_members().all(|member| member.report.is_signer_connected));
+    wait_until_spares_are_freed(&cluster);
+    let successor = fence_after_recovery(&cluster, &server);
+    wait_for_metric(address, "ramvault_client_fenced 1");
+    block_on(successor.close()).unwrap();
+    server.terminate();
+    assert_eq!(server.wait_for_exit(), Some(0));
+    assert_no_sector_is_lost(&cluster.attach());
+}
+
+#[test]
+fn a_fenced_signers_sessions_with_a_home_do_not_refuse_an_unforced_attach() {
+    let cluster = start_two_homes();
+    block_on(fill_home(&cluster).close()).unwrap();
+    let (server, address) = start_loaded_serve(&cluster);
+    crash_home(&cluster);
+    send_signal(server.child.id(), Signal::STOP);
+    cluster.wait_for_status(|status| !status.is_signer_connected());
+    let successor = cluster.attach();
+    send_signal(server.child.id(), Signal::CONT);
+    wait_for_metric(address, "ramvault_client_fenced 1");
+    block_on(successor.close()).unwrap();
+    cluster.wait_for_status(|status| {
+        status.arrays[HOME].members.iter().any(|member| member.report.is_signer_connected)
+    });
+    let socket_path = cluster.directory().join("second.sock");
+    Server::spawn(cluster.command("serve").arg("--socket").arg(socket_path)).wait_for_line("Serving");
+    wait_for_metric(address, &format!("ramvault_client_only_copy_sectors {}", SECTOR_COUNT / 2));
+}
+
+#[test]
+fn a_fenced_example_signer_answers_while_its_close_waits() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    block_on(fill_home(&cluster).close()).unwrap();
+    let mut signer = Server::spawn(&mut create_signer_command(&cluster));
+    // It reads the sector, although that is no wallet.
+    let request = json!({ "show": { "wallet": 1 } });
+    signer.send_request(&request);
+    let successor = fence_after_recovery(&cluster, &signer);
+    wait_until("the signer reports its successor", || signer.send_request(&request).contains("fenced"));
+    let answer = signer.send_request(&request);
+    assert!(answer.contains("retry"), "{answer}");
+    block_on(successor.close()).unwrap();
+    assert_eq!(signer.wait_for_exit(), Some(1));
+    assert_eq!(cluster.attach().read(1).wait().unwrap().data().unwrap()[0], 1);
+}
+
+#[test]
+fn a_server_reports_the_copies_that_a_retired_volume_refuses() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let (mut server, successor) = start_fenced_serve(&cluster);
+    block_on(successor.retire()).unwrap();
+    server.terminate();
+    let line = server.wait_for_line("dropped what may be the only copy of 64 sectors");
+    let cause = InvalidArgument::InactiveVolume { lifecycle: Lifecycle::Retired { successor: None } };
+    assert!(line.contains(&cause.to_string()), "{line}");
+    assert_eq!(server.wait_for_exit(), Some(1));
+}
+
+/// `journal/bugs/closing-signer-fences-a-cut-off-successor.md`.
+#[test]
+#[should_panic(expected = "the closing server has fenced its paused successor")]
+fn a_closing_server_spares_a_paused_successor_that_has_rewritten_every_sector() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let (server, first_successor) = start_fenced_serve(&cluster);
+    (0..SECTOR_COUNT).for_each(|sector| _ = first_successor.write(sector, b"new").wait().unwrap());
+    block_on(first_successor.close()).unwrap();
+    let socket_path = cluster.directory().join("second.sock");
+    let successor = Server::spawn(cluster.command("serve").arg("--socket").arg(socket_path));
+    successor.wait_for_line("Serving");
+    let epoch = get_cache_epoch(&cluster.get_status());
+    server.terminate();
+    send_signal(successor.child.id(), Signal::STOP);
+    cluster.wait_for_status(|status| !status.is_signer_connected() || get_cache_epoch(status) > epoch);
+    let start = Instant::now();
+    while start.elapsed() < 10 * TAKEOVER_TIME {
+        let current_epoch = get_cache_epoch(&cluster.get_status());
+        assert!(current_epoch <= epoch, "the closing server has fenced its paused successor");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
