@@ -2,18 +2,29 @@
 
 **Problem.** In the library, a write that timed out keeps its position in its sector's queue. Over a socket it can start after its caller's next write, and [undo it](bugs/timed-out-write-undid-a-later-one.md). Users generate their own clients, so the server must prevent that.
 
+A conditional write needs no rule, because the later write has changed the version. An unconditional write is **overtaken** if a write of one of its sectors with a newer ticket has started. Calls of one `Execute` stream start in their order, and its replies return tickets in another order, so a stream does not overtake itself.
+
 | option | why not |
 |---|---|
-| The Python package revokes its unsettled tickets before each write | It ended the tester's case (0 of 122), but not for another `Volume`, a successor process or a generated client |
-| Drop a write whose stream was reset | The reset can be in the next read from the socket, and the later write on another connection |
+| Only the Python package revokes its unsettled tickets before a write | It ended the tester's case (0 of 122), but not for another `Volume`, a successor process or a generated client. It is kept as well, because it holds behind a proxy |
 | Start the calls of a connection in their order | A client reconnects after a failure, which is when outcomes are unknown |
-| Refuse an unconditional write if its sector was written after its ticket was issued | It is right for any use of tickets, but refuses the second write of a sector from one `IssueTickets` |
-| **Refuse an unconditional write after a write of its sector with a newer ticket** | Chosen |
+| Refuse a write if its sector was written after its ticket was issued | It refuses the second write of a sector from one `IssueTickets` |
+| Refuse every overtaken write | My first fix, and the only one that needs no knowledge of the caller. It [starved the discard of a hot sector](bugs/overtaken-writes-starved.md) |
+| Order only the writes of one client id | Existing clients send none, and a successor process has another |
+| **Start an overtaken write only if its caller still waits** | Chosen |
 
-A conditional write needs no rule: the later write has changed the version. It still counts as the newer write.
-Calls of one `Execute` stream start in their order, and its replies return tickets in another order, so the stream's order wins there.
+## How the server knows
 
-**What it assumes.** A client uses its tickets in the order of their issue. One that takes an older ticket for its later write is not protected; it must revoke the first ticket with a read, as before.
+A caller that has given up has cancelled the call or closed the connection before it sent the later write. On a Unix socket those bytes are then already in the server's buffer. So the server notes how many bytes the connection has received, and yields until it has read them. The HTTP/2 library drops a cancelled call at a yield. A connection that has hung up is refused at once.
+If a still newer write starts meanwhile, the check repeats. On a quiet connection it passes without another yield, so a hot sector alone cannot starve it. After 1,024 turns it refuses.
 
-**Costs.** Of concurrent unconditional writes of one sector, the ones with older tickets can be refused as `UNAVAILABLE`, which every client must already retry. The Python package retries by itself. A client with a large store of tickets that shares sectors with other clients must ask for new ones after `is_overtaken`.
-The table has 16 bytes per sector, at most 64 MiB, and its pages are touched only by writes. Beyond 4,194,304 sectors, sectors share entries, which can refuse a write needlessly and never admits a late one.
+A cancellation can be stuck behind a full socket, or in a proxy. So a unary write is also refused if its ticket is older than its timeout: only then can its deadline have passed. The server keeps the time of its tickets to 10 ms, for at least 82 s.
+
+## What remains the client's job
+
+A write must still be revoked by a read if the client gives it up without cancelling it, cancels it early behind a proxy, or uses an older ticket for the later write.
+
+## Costs
+
+An overtaken write takes two system calls and a turn of its worker more. One with a stored ticket that is older than its timeout is refused as `UNAVAILABLE`, and needs a new ticket.
+The table has 16 bytes per sector, at most 64 MiB, and its pages are touched only by writes. Beyond 4,194,304 sectors, sectors share entries, which can only cause a needless check.

@@ -3,7 +3,7 @@
 import math
 import os
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import pytest
 
@@ -20,7 +20,7 @@ def test_a_sector_that_is_no_integer_is_not_sector_zero(volume: Volume, sector: 
         (volume.discard, sector),
         (volume.write, sector, b""),
         (volume.write_if, sector, version, b""),
-        (volume.write_batch, [SectorWrite(sector, None, None)]),
+        (volume.write_batch, [SectorWrite(cast(int, sector), None, None)]),
         (volume.update, sector, lambda _: b""),
         (volume.accept, sector, version),
         (volume.wait_erased, sector, version),

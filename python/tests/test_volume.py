@@ -118,13 +118,12 @@ def test_writes_alone_keep_the_unsettled_tickets_bounded(
             raise ramvault.OutcomeUnknownError
         return response
 
-    monkeypatch.setattr("ramvault.volume.MAX_UNSETTLED_TICKETS", 3)
     monkeypatch.setattr(volume, "_call", lose_write_response)
     for _ in range(8):
         with pytest.raises(ramvault.OutcomeUnknownError):
             volume.write(7, b"x")
     volume.read(7)
-    assert revoked_counts == [3, 3, 2]
+    assert revoked_counts == [1] * 8
 
 
 def test_scans_during_transfers_have_exact_totals(volume: Volume) -> None:
@@ -154,3 +153,4 @@ def test_scans_during_transfers_have_exact_totals(volume: Volume) -> None:
     volume.write(500, b"\x01")
     assert parse_number(dict(scan)[500]) == 0
     assert [index for index, _ in volume.scan(since=scan.version)] == [500]
+    assert set(dict(volume.scan(since=scan.version, extra_sectors=[3]))) == {3, 500}

@@ -1,25 +1,29 @@
 //! The calls that have one answer. Each function submits its operation before it returns its future, except
-//! a read that waits for a write with a revoked ticket.
+//! a read that waits for a write with a revoked ticket, and `start_write`.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::TryFutureExt;
 use futures_util::future::{Either, join_all, select};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use ramvault::{Error, Operation, Sector, Version, Volume};
 use tokio::sync::oneshot;
 
-use crate::messages::{parse_write, require_field};
+use crate::connection::ConnectionHandle;
+use crate::messages::{parse_write, require_field, require_sector};
 use crate::open_writes::{OpenWrites, SharedWrite};
 use crate::proto::accept_request::Correction;
 use crate::proto::error::Kind;
 use crate::proto::read_request::Mode;
+use crate::proto::sector_write::Condition;
 use crate::proto::{self, Ticket};
 use crate::tickets::Tickets;
 use crate::write_order::{StreamId, WriteOrder};
 
 const MAX_ISSUED_TICKETS: u32 = 4096;
+/// An overtaken write is refused if both its connection and its sector stay busy for this many turns of its worker.
+const MAX_CALLER_CHECKS: usize = 1024;
 
 pub(crate) type Answer<T> = Result<T, proto::Error>;
 
@@ -32,6 +36,13 @@ pub(crate) struct Calls {
     open_writes: Mutex<OpenWrites>,
     /// Locked only while `tickets` is.
     write_order: Mutex<WriteOrder>,
+}
+
+/// Where a write comes from.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub connection: ConnectionHandle,
+    pub stream: StreamId,
 }
 
 pub(crate) struct PendingWrite {
@@ -85,7 +96,7 @@ impl Calls {
     ) -> Answer<impl Future<Output = Answer<proto::ReadResponse>> + use<>> {
         let mode = Mode::try_from(request.mode)
             .map_err(|_| proto::Error::from_invalid_argument(&format!("mode {} is unknown", request.mode)))?;
-        let sector = require_field(request.sector, "sector")?;
+        let sector = require_sector(request.sector)?;
         let volume = self.get_volume(timeout)?;
         let mut tickets = self.tickets.lock();
         let mut open_writes = Vec::new();
@@ -110,17 +121,72 @@ impl Calls {
         Ok(async move { Ok(proto::ReadResponse { sector: Some(read.await?.into()), ticket }) })
     }
 
-    pub fn start_write(
+    /// Unless a write with a newer ticket has overtaken it, the first poll submits it.
+    ///
+    /// An overtaken one starts only if its caller still waits. The server drops a future that returns `Pending` once it
+    /// has read its cancellation, so this yields until it has read all that the caller sent before the newer write.
+    pub async fn start_write(
         &self,
         request: proto::WriteRequest,
         timeout: Option<Duration>,
+        caller: &Caller,
+    ) -> Answer<PendingWrite> {
+        // The newer write that is being checked, and the bytes that had been sent by then.
+        let mut check: Option<(u64, u64)> = None;
+        // The bytes that had been read at the last yield.
+        let mut cleared_bytes = None;
+        for _ in 0..MAX_CALLER_CHECKS {
+            {
+                let tickets = self.tickets.lock();
+                let Some((ticket, later_write)) = self.find_later_write(&request, caller.stream) else {
+                    return self.submit_write(tickets, &request, timeout, caller.stream);
+                };
+                // A unary call's caller gives up at its deadline, and a proxy can delay that news.
+                let is_late = |timeout| caller.stream.is_none() && tickets.get_max_age(ticket) >= timeout;
+                let progress = caller.connection.get_progress().filter(|_| !timeout.is_some_and(is_late));
+                let Some(progress) = progress else { break };
+                if check.is_none_or(|(checked_write, _)| checked_write != later_write) {
+                    check = Some((later_write, progress.sent_bytes));
+                }
+                if cleared_bytes >= check.map(|(_, sent_bytes)| sent_bytes) {
+                    return self.submit_write(tickets, &request, timeout, caller.stream);
+                }
+                cleared_bytes = Some(progress.read_bytes);
+            }
+            tokio::task::yield_now().await;
+        }
+        let message = "unavailable: a write of the same sector with a newer ticket has started, and this one may be \
+                       late; retry with a newly issued ticket";
+        self.submit_once(self.tickets.lock(), request.ticket, |_| {
+            Err(proto::Error::new(Kind::Unavailable, message.into()))
+        })
+    }
+
+    /// A conditional write that is late conflicts, so only the unconditional ones count.
+    fn find_later_write(&self, request: &proto::WriteRequest, stream: StreamId) -> Option<(Ticket, u64)> {
+        let (ticket, order) = (request.ticket?, self.write_order.lock());
+        let writes = request
+            .writes
+            .iter()
+            .filter(|write| matches!(write.condition, Some(Condition::Unconditional(_))));
+        let numbers = writes.filter_map(|write| order.find_later_write(write.sector?, ticket, stream));
+        // Each only grows, so the sum changes with any of them.
+        Some((ticket, numbers.reduce(u64::wrapping_add)?))
+    }
+
+    fn submit_write(
+        &self,
+        tickets: MutexGuard<Tickets>,
+        request: &proto::WriteRequest,
+        timeout: Option<Duration>,
         stream: StreamId,
     ) -> Answer<PendingWrite> {
-        self.submit_once(request.ticket, move |ticket| {
+        self.submit_once(tickets, request.ticket, |ticket| {
             let writes = request.writes.iter().map(parse_write).collect::<Answer<Vec<_>>>()?;
-            let volume = self.get_volume(timeout)?;
-            let targets = writes.iter().map(|write| (write.sector, write.expected.is_none()));
-            self.order_write(&volume, targets, ticket, stream)?;
+            let (volume, mut order) = (self.get_volume(timeout)?, self.write_order.lock());
+            writes
+                .iter()
+                .for_each(|write| order.record_write(write.sector, volume.capacity(), ticket, stream));
             Ok(volume.write_batch(&writes))
         })
     }
@@ -131,11 +197,11 @@ impl Calls {
         timeout: Option<Duration>,
         stream: StreamId,
     ) -> Answer<PendingWrite> {
-        self.submit_once(request.ticket, move |ticket| {
+        self.submit_once(self.tickets.lock(), request.ticket, move |ticket| {
             let expected = require_field(request.expected_version, "expected_version")?.into();
-            let sector = require_field(request.sector, "sector")?;
+            let sector = require_sector(request.sector)?;
             let volume = self.get_volume(timeout)?;
-            self.order_write(&volume, [(sector, false)].into_iter(), ticket, stream)?;
+            self.write_order.lock().record_write(sector, volume.capacity(), ticket, stream);
             match request.correction {
                 None => Ok(volume.accept(sector, expected)),
                 Some(Correction::Data(data)) => Ok(volume.accept_as(sector, expected, Some(&data))),
@@ -147,40 +213,14 @@ impl Calls {
         })
     }
 
-    /// Each of `targets` is a sector, and whether its write is unconditional. A conditional one that is late conflicts.
-    fn order_write(
-        &self,
-        volume: &Volume,
-        mut targets: impl Iterator<Item = (u64, bool)> + Clone,
-        ticket: Ticket,
-        stream: StreamId,
-    ) -> Answer<()> {
-        let (mut order, capacity) = (self.write_order.lock(), volume.capacity());
-        let all_targets = targets.clone();
-        if let Some((sector, _)) = targets.find(|&(sector, is_unconditional)| {
-            is_unconditional && sector < capacity && order.is_overtaken(sector, capacity, ticket, stream)
-        }) {
-            let message = format!(
-                "unavailable: a write of sector {sector} with a newer ticket has started; retry with a newly issued ticket"
-            );
-            return Err(proto::Error {
-                sector,
-                is_overtaken: true,
-                ..proto::Error::new(Kind::Unavailable, message)
-            });
-        }
-        all_targets.for_each(|(sector, _)| order.record_write(sector, capacity, ticket, stream));
-        Ok(())
-    }
-
     /// The ticket's check precedes every other refusal, which would claim that no attempt had an effect.
     fn submit_once(
         &self,
+        mut tickets: MutexGuard<Tickets>,
         ticket: Option<Ticket>,
         submit: impl FnOnce(Ticket) -> Answer<Operation<Version>>,
     ) -> Answer<PendingWrite> {
         let ticket = require_field(ticket, "ticket; take one from a read, a write or IssueTickets")?;
-        let mut tickets = self.tickets.lock();
         tickets.use_ticket(ticket).map_err(|cause| {
             let message =
                 format!("outcome unknown: this attempt had no effect, but its ticket {cause}, so an earlier one may have");
@@ -197,8 +237,7 @@ impl Calls {
         timeout: Option<Duration>,
     ) -> Answer<impl Future<Output = Answer<proto::WaitErasedResponse>> + use<>> {
         let version = require_field(request.version, "version")?.into();
-        let operation =
-            self.get_volume(timeout)?.wait_erased(require_field(request.sector, "sector")?, version);
+        let operation = self.get_volume(timeout)?.wait_erased(require_sector(request.sector)?, version);
         Ok(async { Ok(operation.await.map(|()| proto::WaitErasedResponse {})?) })
     }
 }

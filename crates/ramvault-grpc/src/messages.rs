@@ -59,7 +59,7 @@ impl From<ScanItem> for proto::ScanItem {
 
 /// A field that the caller forgot has its default value, which must not overwrite or discard a sector.
 pub(crate) fn parse_write(write: &proto::SectorWrite) -> Result<BatchWrite<'_>, proto::Error> {
-    let sector = require_field(write.sector, "sector")?;
+    let sector = require_sector(write.sector)?;
     let create_error = |fields| {
         proto::Error::from_invalid_argument(&format!("the write of sector {sector} needs {fields} = true"))
     };
@@ -74,6 +74,10 @@ pub(crate) fn parse_write(write: &proto::SectorWrite) -> Result<BatchWrite<'_>, 
         _ => return Err(create_error("data, or discard")),
     };
     Ok(BatchWrite { sector, expected, data })
+}
+
+pub(crate) fn require_sector(sector: Option<u64>) -> Result<u64, proto::Error> {
+    require_field(sector, "sector; a client of release 0.4.0 omits sector 0, so upgrade or regenerate it")
 }
 
 pub(crate) fn require_field<T>(field: Option<T>, name: &str) -> Result<T, proto::Error> {

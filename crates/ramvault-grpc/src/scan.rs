@@ -21,7 +21,7 @@ pub(crate) async fn start_scan(
     let snapshot = volume.snapshot().await?;
     let snapshot_version = Some(snapshot.version().into());
     let scan = match request.since {
-        Some(since) => snapshot.scan_changes(since.into(), &[]),
+        Some(since) => snapshot.scan_changes(since.into(), &request.extra_sectors),
         None => snapshot.scan(),
     };
     let (sender, mut receiver) = mpsc::channel(1);

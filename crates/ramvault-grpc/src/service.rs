@@ -11,7 +11,8 @@ use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::calls::{Answer, Calls};
+use crate::calls::{Answer, Caller, Calls};
+use crate::connection::ConnectionHandle;
 use crate::messages::require_field;
 use crate::proto::error::Kind;
 use crate::proto::{self, call, reply, volume_server};
@@ -70,21 +71,27 @@ fn split_request<T>(request: Request<T>) -> (T, Option<Duration>) {
     (request.into_inner(), timeout.map(|timeout| timeout - timeout / 10))
 }
 
-fn start_call(
+fn get_caller<T>(request: &Request<T>, stream: StreamId) -> Caller {
+    Caller { connection: request.extensions().get::<ConnectionHandle>().cloned().unwrap_or_default(), stream }
+}
+
+async fn start_call(
     calls: &Calls,
     call: proto::Call,
-    stream: StreamId,
+    caller: &Caller,
 ) -> Answer<BoxFuture<'static, Answer<reply::Result>>> {
     use reply::Result as Reply;
     let timeout = (call.timeout_us > 0).then(|| Duration::from_micros(call.timeout_us));
     Ok(match require_field(call.request, "call that this server knows")? {
         call::Request::Read(request) => calls.start_read(request, timeout)?.map_ok(Reply::Read).boxed(),
         call::Request::Write(request) => {
-            calls.start_write(request, timeout, stream)?.wait_for_commit().map_ok(Reply::Write).boxed()
+            calls.start_write(request, timeout, caller).await?.wait_for_commit().map_ok(Reply::Write).boxed()
         }
-        call::Request::Accept(request) => {
-            calls.start_accept(request, timeout, stream)?.wait_for_commit().map_ok(Reply::Write).boxed()
-        }
+        call::Request::Accept(request) => calls
+            .start_accept(request, timeout, caller.stream)?
+            .wait_for_commit()
+            .map_ok(Reply::Write)
+            .boxed(),
         call::Request::WaitErased(request) => {
             calls.start_wait_erased(request, timeout)?.map_ok(Reply::WaitErased).boxed()
         }
@@ -117,8 +124,9 @@ impl volume_server::Volume for Service {
     }
 
     async fn write(&self, request: Request<proto::WriteRequest>) -> Unary<proto::WriteResponse> {
+        let caller = get_caller(&request, None);
         let (request, timeout) = split_request(request);
-        Ok(Response::new(self.calls.start_write(request, timeout, None)?.wait_for_commit().await?))
+        Ok(Response::new(self.calls.start_write(request, timeout, &caller).await?.wait_for_commit().await?))
     }
 
     async fn accept(&self, request: Request<proto::AcceptRequest>) -> Unary<proto::WriteResponse> {
@@ -151,16 +159,19 @@ impl volume_server::Volume for Service {
         let permit = acquire_permit(&self.stream_permits, MAX_EXECUTE_STREAMS, "Execute streams")?;
         let calls = Arc::clone(&self.calls);
         let stream = NonZeroU64::new(self.next_stream_id.fetch_add(1, Ordering::Relaxed));
+        let context = Arc::new((calls, get_caller(&request, stream), permit));
         let start_reply = move |call: proto::Call| {
-            let _permit = &permit;
-            let id = call.id;
+            let (context, id) = (Arc::clone(&context), call.id);
             let create_reply = move |result: Answer<_>| {
                 Ok(proto::Reply { id, result: Some(result.unwrap_or_else(reply::Result::Error)) })
             };
-            ready(start_call(&calls, call, stream)).try_flatten().map(create_reply)
+            async move {
+                let (calls, caller, _permit) = &*context;
+                Ok(ready(start_call(calls, call, caller).await).try_flatten().map(create_reply))
+            }
         };
         Ok(Response::new(
-            request.into_inner().map_ok(start_reply).try_buffer_unordered(MAX_OPEN_CALLS).boxed(),
+            request.into_inner().and_then(start_reply).try_buffer_unordered(MAX_OPEN_CALLS).boxed(),
         ))
     }
 }

@@ -1,14 +1,16 @@
-//! Keeps a late unconditional write from replacing a later one (`journal/write-order-over-grpc.md`).
+//! Finds the unconditional writes that may have outlived their callers (`journal/write-order-over-grpc.md`).
 //!
-//! A write can start after its caller has given up and has sent the next one. Only the tickets show their order.
+//! A write can start after its caller has given up and has sent the next one, which then has the newer ticket.
+
+use std::num::NonZeroU64;
 
 use crate::proto::Ticket;
 
-/// Sectors beyond this share entries, which can only cause a needless refusal. An entry has 16 bytes.
+/// Sectors beyond this share entries, which can only cause a needless check. An entry has 16 bytes.
 const MAX_ENTRY_COUNT: u64 = 1 << 22;
 
 /// Identifies an `Execute` stream, whose calls start in their order. `None` is a unary call.
-pub(crate) type StreamId = Option<std::num::NonZeroU64>;
+pub(crate) type StreamId = Option<NonZeroU64>;
 
 #[derive(Default)]
 pub(crate) struct WriteOrder {
@@ -17,22 +19,18 @@ pub(crate) struct WriteOrder {
 }
 
 impl WriteOrder {
-    fn get_entry(&mut self, sector: u64, capacity: u64) -> &mut (u64, StreamId) {
+    /// Returns the ticket number of a write of `sector` that its caller may have sent after the one with `ticket`.
+    pub fn find_later_write(&self, sector: u64, ticket: Ticket, stream: StreamId) -> Option<u64> {
+        let (number, its_stream) = self.entries[sector.checked_rem(self.entries.len() as u64)? as usize];
+        (ticket.number < number && (stream.is_none() || stream != its_stream)).then_some(number)
+    }
+
+    pub fn record_write(&mut self, sector: u64, capacity: u64, ticket: Ticket, stream: StreamId) {
         let entry_count = capacity.clamp(1, MAX_ENTRY_COUNT);
         if self.entries.is_empty() {
             self.entries = vec![(0, None); entry_count as usize];
         }
-        &mut self.entries[(sector % entry_count) as usize]
-    }
-
-    /// Whether `sector` has had a write that its caller may have sent after the one with `ticket`.
-    pub fn is_overtaken(&mut self, sector: u64, capacity: u64, ticket: Ticket, stream: StreamId) -> bool {
-        let (highest_number, its_stream) = *self.get_entry(sector, capacity);
-        ticket.number < highest_number && (stream.is_none() || stream != its_stream)
-    }
-
-    pub fn record_write(&mut self, sector: u64, capacity: u64, ticket: Ticket, stream: StreamId) {
-        let entry = self.get_entry(sector, capacity);
+        let entry = &mut self.entries[(sector % entry_count) as usize];
         *entry = (*entry).max((ticket.number, stream));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::pending;
+use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -26,7 +27,7 @@ const CAPACITY: u64 = 1000;
 
 struct TestServer {
     channel: Channel,
-    _directory: tempfile::TempDir,
+    directory: tempfile::TempDir,
 }
 
 impl TestServer {
@@ -42,7 +43,7 @@ impl TestServer {
         tokio::spawn(ramvault_grpc::serve(UnixListener::bind(&path).unwrap(), workers, attach, pending()));
         let channel =
             Endpoint::try_from(format!("unix:{}", path.display())).unwrap().connect().await.unwrap();
-        Self { channel, _directory: directory }
+        Self { channel, directory }
     }
 
     fn get_client(&self) -> VolumeClient<Channel> {
@@ -90,7 +91,12 @@ impl TestServer {
     }
 
     async fn scan(&self, since: Option<proto::Version>) -> (proto::Version, BTreeMap<u64, proto::Sector>) {
-        let responses = self.get_client().scan(proto::ScanRequest { since }).await.unwrap().into_inner();
+        let responses = self
+            .get_client()
+            .scan(proto::ScanRequest { since, extra_sectors: Vec::new() })
+            .await
+            .unwrap()
+            .into_inner();
         let responses: Vec<_> = responses.try_collect().await.unwrap();
         let get_entry = |item: &proto::ScanItem| match item.value.clone() {
             Some(scan_item::Value::Stored(sector)) => (item.sector, sector),
@@ -183,43 +189,83 @@ async fn a_write_that_arrives_after_the_read_that_revoked_it_has_no_effect() {
     assert_eq!(server.read(1).await, sector);
 }
 
-/// The first ticket's write has timed out for its caller, and arrives after the caller's next one.
+/// The first ticket's write has timed out for its caller, and a proxy delivers it after the caller's next one.
 #[tokio::test]
 async fn a_late_unconditional_write_replaces_no_write_with_a_newer_ticket() {
+    const TIMEOUT: Duration = Duration::from_secs(2);
     let cluster = TestVolume::start(CAPACITY);
     let server = TestServer::start(&cluster).await;
     let discard = proto::SectorWrite { content: Some(Content::Discard(true)), ..create_write(2, None, b"") };
     let conditional_write = create_write(3, Some(proto::Version::default()), b"new");
-    for later_write in [create_write(1, None, b"new"), discard, conditional_write] {
-        let (sector, tickets) = (later_write.sector(), server.issue_tickets(3).await);
-        let version = server.write_with(tickets[2], &[later_write]).await.unwrap();
-        let late_writes = [create_write(0, None, b"old"), create_write(sector, None, b"old")];
-        let result = server.write_with(tickets[1], &late_writes).await;
-        let error = assert_error(result, Code::Unavailable, Kind::Unavailable);
-        assert_eq!((error.is_overtaken, error.sector), (true, sector));
+    let old_tickets = server.issue_tickets(3).await;
+    tokio::time::sleep(TIMEOUT).await;
+    for (later_write, ticket) in
+        [create_write(1, None, b"new"), discard, conditional_write].into_iter().zip(old_tickets)
+    {
+        let sector = later_write.sector();
+        let version = server.write(&[later_write]).await.unwrap();
+        let writes = vec![create_write(0, None, b"old"), create_write(sector, None, b"old")];
+        let mut request = tonic::Request::new(proto::WriteRequest { ticket: Some(ticket), writes });
+        request.set_timeout(TIMEOUT);
+        assert_error(server.get_client().write(request).await, Code::Unavailable, Kind::Unavailable);
         assert_eq!(server.read(sector).await.version, Some(version));
         assert_eq!(server.read(0).await.state(), proto::sector::State::Unwritten);
-        server.write_with(tickets[0], &[create_write(sector, Some(version), b"current")]).await.unwrap();
     }
 }
 
+/// Returns the frames of a new HTTP/2 connection with one whole call of `method`.
+fn encode_call(method: &str, message: &impl prost::Message) -> Vec<u8> {
+    let path = format!("/ramvault.v1.Volume/{method}");
+    let fields =
+        [(":method", "POST"), (":scheme", "http"), (":path", &path), ("content-type", "application/grpc")];
+    let encode_text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
+    let headers =
+        fields.map(|(name, value)| [vec![0], encode_text(name), encode_text(value)].concat()).concat();
+    let data = [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat();
+    let (settings, headers, data) =
+        (encode_frame(4, 0, 0, &[]), encode_frame(1, 4, 1, &headers), encode_frame(0, 1, 1, &data));
+    [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &settings, &headers, &data].concat()
+}
+
+fn encode_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream_id.to_be_bytes(), payload].concat()
+}
+
+/// The runtime has one thread, so the server finds the write and what follows it in the socket, as after a stall.
 #[tokio::test]
-async fn only_the_same_stream_may_write_a_sector_with_an_older_ticket() {
+async fn an_overtaken_write_starts_only_if_its_caller_still_waits() {
     let cluster = TestVolume::start(CAPACITY);
     let server = TestServer::start(&cluster).await;
-    let execute_writes = async |tickets: Vec<Ticket>| {
-        let calls = tickets.into_iter().map(|ticket| {
-            let request =
-                proto::WriteRequest { ticket: Some(ticket), writes: vec![create_write(1, None, b"x")] };
-            proto::Call { id: 0, timeout_us: 0, request: Some(call::Request::Write(request)) }
-        });
-        let replies = server.get_client().execute(stream::iter(calls)).await.unwrap().into_inner();
-        let is_written = |reply: proto::Reply| matches!(reply.result, Some(reply::Result::Write(_)));
-        replies.map_ok(is_written).try_collect::<Vec<_>>().await.unwrap()
-    };
-    let tickets = server.issue_tickets(3).await;
-    assert_eq!(execute_writes(vec![tickets[2], tickets[1]]).await, [true, true]);
-    assert_eq!(execute_writes(vec![tickets[0]]).await, [false]);
+    for method in ["Write", "Execute"] {
+        for (is_cancelled, is_closed) in [(true, false), (false, true), (false, false)] {
+            let ticket = server.issue_tickets(1).await[0];
+            let version = server.write(&[create_write(1, None, b"new")]).await.unwrap();
+            let write =
+                proto::WriteRequest { ticket: Some(ticket), writes: vec![create_write(1, None, b"old")] };
+            let call =
+                proto::Call { id: 0, timeout_us: 0, request: Some(call::Request::Write(write.clone())) };
+            let mut bytes =
+                if method == "Write" { encode_call(method, &write) } else { encode_call(method, &call) };
+            // Frames of an unknown kind keep the cancellation out of the server's first reads.
+            bytes.extend(encode_frame(0xff, 0, 0, &[0; 8192]).repeat(8));
+            if is_cancelled {
+                bytes.extend(encode_frame(3, 0, 1, &8u32.to_be_bytes()));
+            }
+            let mut socket =
+                std::os::unix::net::UnixStream::connect(server.directory.path().join("socket")).unwrap();
+            socket.write_all(&bytes).unwrap();
+            if is_closed {
+                socket.shutdown(std::net::Shutdown::Write).unwrap();
+            }
+            if is_cancelled || is_closed {
+                for _ in 0..20 {
+                    assert_eq!(server.read(1).await.version, Some(version), "{method}, closed: {is_closed}");
+                }
+            } else {
+                while server.read(1).await.version == Some(version) {}
+            }
+        }
+    }
 }
 
 #[tokio::test]
@@ -405,7 +451,7 @@ async fn a_scan_that_a_fence_interrupts_does_not_pass_for_a_complete_one() {
     let cluster = TestVolume::start(200_000);
     let server = TestServer::start(&cluster).await;
     // With so small a window, the scan waits for this client.
-    let endpoint = Endpoint::try_from(format!("unix:{}/socket", server._directory.path().display())).unwrap();
+    let endpoint = Endpoint::try_from(format!("unix:{}/socket", server.directory.path().display())).unwrap();
     let mut client = VolumeClient::connect(endpoint.initial_stream_window_size(1024)).await.unwrap();
     let mut scans = Vec::new();
     for _ in 0..2 {

@@ -34,10 +34,6 @@ class UnavailableError(VolumeError):
     is_retryable = True
 
 
-class OvertakenError(UnavailableError):
-    """A concurrent write of the sector with a newer ticket has started first. `Volume` retries by itself."""
-
-
 class OverloadedError(VolumeError):
     """A limit on open calls is reached, or the call could not have met its timeout."""
 
@@ -94,8 +90,7 @@ def convert_error(failure: grpc.RpcError, *, is_write: bool) -> VolumeError:
     if not isinstance(trailer, bytes):
         return default_type(f"{prefix}: {failure.code().name}: {failure.details()}")
     message = Error.FromString(trailer)
-    error_type = OvertakenError if message.is_overtaken else ERROR_TYPES.get(message.kind, default_type)
-    error = error_type(message.message)
+    error = ERROR_TYPES.get(message.kind, default_type)(message.message)
     error.is_fenced = message.is_fenced
     if isinstance(error, ConflictError | UnverifiedError):
         error.sector = message.sector

@@ -7,7 +7,7 @@ import threading
 import time
 import urllib.parse
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -18,7 +18,6 @@ from ramvault.errors import (
     ConflictError,
     CorruptError,
     OutcomeUnknownError,
-    OvertakenError,
     UnavailableError,
     VolumeError,
     convert_error,
@@ -54,8 +53,6 @@ CHANNEL_OPTIONS = [
 MAX_TIMEOUT_S = 365 * 24 * 3600
 MIN_CONFLICT_DELAY_S = 0.001
 MAX_CONFLICT_DELAY_S = 0.05
-# Each read carries them all, so a write that finds this many settles them first.
-MAX_UNSETTLED_TICKETS = 1024
 
 Response = TypeVar("Response", bound=Message)
 
@@ -119,11 +116,8 @@ class Volume:
         """Writes 1 to 64 distinct sectors, all or none."""
         deadline = self._compute_deadline(timeout)
         request = messages.WriteRequest(writes=[encode_write(write) for write in writes])
-        while True:
-            request.ticket.CopyFrom(self._issue_ticket(writes[0].sector if writes else 0, deadline))
-            # This attempt had no effect, and the next ticket is newer than that of the concurrent write.
-            with contextlib.suppress(OvertakenError):
-                return self._write("Write", request, deadline)
+        request.ticket.CopyFrom(self._issue_ticket(writes[0].sector if writes else 0, deadline))
+        return self._write("Write", request, deadline)
 
     def update(
         self, sector: int, change: Callable[[Sector], bytes | None], *, timeout: float | None = None
@@ -177,15 +171,22 @@ class Volume:
         )
         return self._write("Accept", request, deadline)
 
-    def scan(self, since: Version | None = None, *, timeout: float | None = None) -> Scan:
+    def scan(
+        self, since: Version | None = None, *, extra_sectors: Iterable[int] = (), timeout: float | None = None
+    ) -> Scan:
         """Takes a snapshot of all sectors, or of those changed since an earlier scan's version.
+
+        Pass the sectors that the earlier scan had as an `Absence` in `extra_sectors`, because a restore gives
+        them back without a new version.
 
         A scan may take any time. It fails within twice `timeout` once the server stops answering.
         """
         timeout = min(self.timeout if timeout is None else timeout, MAX_TIMEOUT_S)
         # The stream has no deadline, so it must not wait for a server that is down.
         self.describe(timeout=timeout)
-        request = messages.ScanRequest(since=None if since is None else encode_version(since))
+        request = messages.ScanRequest(
+            since=None if since is None else encode_version(since), extra_sectors=extra_sectors
+        )
         responses = self._channel.unary_stream(
             SERVICE_PATH + "Scan", messages.ScanRequest.SerializeToString, messages.ScanResponse.FromString
         )(request)
@@ -209,7 +210,8 @@ class Volume:
             raise convert_error(failure, is_write=is_write) from None
 
     def _issue_ticket(self, sector: int, deadline: float) -> messages.Ticket:
-        if len(self._unsettled_tickets) >= MAX_UNSETTLED_TICKETS:
+        # Otherwise a write whose outcome is unknown could start after this one.
+        if self._unsettled_tickets:
             # The write may be the repair of `sector`.
             with contextlib.suppress(CorruptError):
                 self._read(sector, messages.ReadRequest.MODE_INSPECT, deadline)
