@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use super::{DelayEstimate, OperationId, Overload, UnavailableCause, VolumeError, VolumeState};
+use super::scheduler::Step;
+use super::{DelayEstimate, OperationId, Outcome, Overload, UnavailableCause, VolumeError, VolumeState};
 use crate::Timestamp;
 
 /// A commit may wait this fraction longer in its array's queue than the last one did.
@@ -51,10 +52,13 @@ impl<C> VolumeState<C> {
     }
 
     /// A backlog that lets no call succeed must still yield an estimate, or it would last. A call that has waited for a
-    /// silent or paused array says nothing about the others.
+    /// silent or paused array says nothing about the others, nor does an erasure, which waits for every member.
     pub(super) fn record_missed_deadline(&mut self, id: OperationId) {
         let operation = &self.scheduler[id];
         let Some(timeout) = operation.timeout else { return };
+        if matches!(operation.step, Step::Complete(Ok(Outcome::Erased))) {
+            return;
+        }
         let is_stalled = |array: usize| {
             let state = &self.arrays[array];
             state.silent_since.is_some_and(|since| since + timeout / 2 <= self.now)

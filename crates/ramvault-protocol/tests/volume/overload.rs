@@ -8,7 +8,7 @@ use std::time::Duration;
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::volume::{
     DelayEstimate, Operation, OperationId, Outcome, SectorWrite, UpdateDecision, VolumeConfig, VolumeError,
-    VolumeLayout, VolumeState, WriteRouting,
+    VolumeLayout, VolumeState, VolumeVersion, WriteRouting,
 };
 use ramvault_protocol::{ArrayCommand, ArrayEvent};
 
@@ -44,6 +44,8 @@ struct Load {
     link_idle_time: Duration,
     events: VecDeque<(Duration, usize, ArrayEvent)>,
     silent_arrays: Range<usize>,
+    /// No `WaitStable` is answered, as beside a paused member.
+    is_stable_held: bool,
     is_reading: bool,
     /// If set, the calls are updates. Their functions run in turn, also after their deadline, and each takes this long.
     function_duration: Option<Duration>,
@@ -77,6 +79,7 @@ impl Load {
             link_idle_time: Duration::ZERO,
             events: VecDeque::new(),
             silent_arrays: 0..0,
+            is_stable_held: false,
             is_reading: false,
             function_duration: None,
             open_functions: VecDeque::new(),
@@ -123,7 +126,9 @@ impl Load {
 
     fn run_step(&mut self) {
         while let Some((array, command)) = self.state.poll_command() {
-            if self.silent_arrays.contains(&array) {
+            if self.silent_arrays.contains(&array)
+                || (self.is_stable_held && matches!(command, ArrayCommand::WaitStable { .. }))
+            {
                 continue;
             }
             let has_sector = matches!(command, ArrayCommand::Write { .. } | ArrayCommand::Read { .. });
@@ -250,4 +255,23 @@ fn the_open_calls_of_a_silent_home_are_no_backlog() {
     let mut load = Load { silent_arrays: 0..2, ..Load::start(20_000, MILLISECOND) };
     load.run(2_000, None, Duration::from_secs(3));
     assert_eq!(load.run(2_000, DEADLINE, Duration::from_secs(1)).refusal_count, 0);
+}
+
+#[test]
+fn erasures_that_wait_for_a_paused_member_are_no_backlog() {
+    const INTERVAL: Duration = Duration::from_millis(20);
+    let mut load = Load { is_stable_held: true, ..Load::start(20_000, MILLISECOND) };
+    let (mut refusal_count, mut timeout_count) = (0, 0);
+    for _ in 0..500 {
+        for sector in 0..2 {
+            let erasure = Operation::WaitErased { sector, version: VolumeVersion::UNWRITTEN };
+            load.state.submit_with_deadline(load.now, erasure, Some(load.now + 100 * INTERVAL), None);
+        }
+        load.submit_call(Some(Duration::from_secs(1)));
+        let tally = load.run(0, None, INTERVAL);
+        refusal_count += tally.refusal_count;
+        timeout_count += tally.failure_count;
+    }
+    assert_eq!(timeout_count, 802, "the erasures through 8 s time out, and no write fails");
+    assert_eq!(refusal_count, 0);
 }
