@@ -478,3 +478,70 @@ fn the_controllers_are_spread_over_the_domains() {
     groups[0].standbys.clear();
     assert_eq!(select_controllers(&groups, find_zone), [""; 0]);
 }
+
+#[test]
+fn a_drained_standby_host_that_returns_without_its_slot_costs_one_grace_period() {
+    for is_announced in [false, true] {
+        let mut deployment = Deployment::start(&[13]);
+        deployment.heal_first_slot();
+        if is_announced {
+            let now = deployment.now;
+            deployment
+                .controllers
+                .values_mut()
+                .for_each(|controller| controller.expect_reboot(now, [get_id(0)]));
+        } else {
+            deployment.reports.get_mut(&3).unwrap().is_drained = true;
+            deployment.run_seconds(1);
+        }
+        deployment.kill_host(3);
+        deployment.controllers.values_mut().for_each(|controller| controller.handle_disconnect("3"));
+        deployment.run_seconds(GRACE_SECONDS / 2);
+        deployment.agents.insert(3, HostAgent::new("3", deployment.plan.clone(), &[], &[]));
+        deployment.set_stage(3, 3, Stage::Voter);
+        deployment.assert_change_after(GRACE_SECONDS + 1, &[(3, 0, Active)]);
+    }
+}
+
+/// Open bug: the slots of an array that can never refill occupy every standby of its group.
+#[test]
+#[should_panic(expected = "the intact array has no standby")]
+fn a_lost_array_leaves_the_standbys_to_the_other_arrays_of_its_group() {
+    let mut deployment = Deployment::start(&[13, 13]);
+    (0..7).for_each(|slot| _ = deployment.set_stage(slot, slot, Stage::Stalled));
+    deployment.run_seconds(2 * GRACE_SECONDS);
+    deployment.kill_host(9);
+    deployment.run_seconds(4 * GRACE_SECONDS);
+    let id = SlotId { array: 1, slot: 9 };
+    let has_standby = deployment.agents.values().any(|agent| agent.get_activations().contains_key(&id));
+    assert!(has_standby, "the intact array has no standby: {:?}", deployment.list_activations());
+}
+
+/// Gives each of `hosts`, and no other, a running controller, whether or not the plan lists it.
+fn start_with_controllers(hosts: impl Iterator<Item = u8>) -> Deployment {
+    let mut deployment = Deployment::start(&[13]);
+    deployment.controllers = hosts.map(|host| (host, Controller::new(deployment.plan.clone()))).collect();
+    deployment.run_seconds(GRACE_SECONDS + 1);
+    assert_eq!(deployment.list_activations(), []);
+    deployment
+}
+
+/// Open bug: no other host takes over (journal/controller.md).
+#[test]
+#[should_panic(expected = "the slots of the dead controllers have no standbys")]
+fn the_slots_of_dead_hosts_get_standbys_although_all_controllers_are_among_them() {
+    let mut deployment = start_with_controllers(0..13);
+    [0, 11, 12].into_iter().for_each(|host| deployment.kill_host(host));
+    deployment.run_seconds(4 * GRACE_SECONDS);
+    assert_eq!(deployment.list_activations().len(), 3, "the slots of the dead controllers have no standbys");
+}
+
+/// Open bug: a daemon of release 0.3.0 runs no controller, but the plan may list it as one.
+#[test]
+#[should_panic(expected = "no upgraded host has started a standby")]
+fn an_upgraded_host_starts_a_standby_while_the_controllers_have_the_old_daemon() {
+    let mut deployment = start_with_controllers(3..=6);
+    deployment.kill_host(9);
+    deployment.run_seconds(4 * GRACE_SECONDS);
+    assert_eq!(deployment.list_activations().len(), 1, "no upgraded host has started a standby");
+}

@@ -36,7 +36,7 @@ impl<'a> GroupRound<'a> {
                 let timer = timers.slots.entry(id).or_insert_with(|| SlotTimer::new(self.now));
                 let survey_result = view.find_survey_result(id);
                 let is_alive = survey_result == Some(true);
-                timer.record_round(self.now, holders, is_alive || !has_quorum);
+                timer.record_round(self.now, self.hosts, holders, is_alive || !has_quorum);
                 for (index, holder) in holders.iter().enumerate().filter(|(_, holder)| holder.is_standby) {
                     let order = choose_standby_order(holders, index, is_alive, timer.may_return(self.now));
                     decisions.standbys.push((holder.host, id, order));

@@ -1,9 +1,11 @@
 //! When a slot is due for a standby, and when it may return.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ramvault_protocol::Timestamp;
 
+use super::HostView;
 use super::array_view::Holder;
 use crate::{MESSAGE_LIFETIME, Stage};
 
@@ -20,6 +22,8 @@ pub(super) struct SlotTimer {
     is_down: bool,
     /// When a drained host last had the slot.
     drain_time: Option<Timestamp>,
+    /// The hosts of the last round in which any had the slot. A reinstalled one no longer reports it.
+    last_hosts: Vec<String>,
     /// The standbys that had the slot in the last round.
     standby_count: usize,
     /// The first of the consecutive rounds in which its own host had a filled enclave.
@@ -47,8 +51,8 @@ impl OrderTimer {
 
 impl SlotTimer {
     pub fn new(now: Timestamp) -> Self {
-        let (is_down, drain_time, standby_count, ready_since, survey, start) = Default::default();
-        Self { up_time: now, is_down, drain_time, standby_count, ready_since, survey, start }
+        let (is_down, drain_time, last_hosts, standby_count, ready_since, survey, start) = Default::default();
+        Self { up_time: now, is_down, drain_time, last_hosts, standby_count, ready_since, survey, start }
     }
 
     pub fn expect_reboot(&mut self, now: Timestamp) {
@@ -56,11 +60,22 @@ impl SlotTimer {
     }
 
     /// `is_excused` tells that the slot's member has answered a peer, or that too few hosts report to judge it.
-    pub fn record_round(&mut self, now: Timestamp, holders: &[Holder], is_excused: bool) {
+    pub fn record_round(
+        &mut self,
+        now: Timestamp,
+        hosts: &BTreeMap<String, HostView>,
+        holders: &[Holder],
+        is_excused: bool,
+    ) {
+        let holder_hosts = holders.iter().map(|holder| holder.host);
+        if !holders.is_empty() && !holder_hosts.clone().eq(&self.last_hosts) {
+            self.last_hosts = holder_hosts.map(str::to_owned).collect();
+        }
         let undrained = holders.iter().filter(|holder| !holder.view.is_drained);
         // A report that arrives just after the announcement of a drain may have been made before the drain.
         let has_ended = |drain_time: &mut Timestamp| {
-            undrained.clone().any(|holder| holder.view.report_time >= *drain_time + MESSAGE_LIFETIME)
+            let mut views = self.last_hosts.iter().filter_map(|host| hosts.get(host));
+            views.any(|view| !view.is_drained && view.report_time >= *drain_time + MESSAGE_LIFETIME)
         };
         let has_drain_ended = self.drain_time.take_if(has_ended).is_some();
         // A new enclave needs a moment to reach its peers, so it gets a grace period of its own.
