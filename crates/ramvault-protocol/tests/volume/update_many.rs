@@ -201,3 +201,34 @@ fn a_queue_of_large_updates_lets_the_timers_run_between_its_functions() {
     }
     assert_eq!(turn_count, 7);
 }
+
+/// Open bug: admission counts calls and not sectors, so under overload most functions run for nothing.
+#[test]
+#[should_panic(expected = "updates were refused after their function had run")]
+fn an_update_above_the_write_limit_is_refused_before_its_function_runs() {
+    let config = VolumeConfig {
+        max_open_writes: 16,
+        write_routing: WriteRouting::AlwaysCache,
+        ..VolumeConfig::default()
+    };
+    let mut simulation = Simulation::new(64, 2, 64, config);
+    let signer = simulation.attach_signer();
+    let sectors = Vec::from_iter(0..64);
+    let updates = Vec::from_iter(sectors.chunks(8).map(|batch| simulation.begin_update_many(signer, batch)));
+    let mut started_updates = Vec::new();
+    for _ in &updates {
+        simulation.run_all_arrays(signer);
+        let ready = simulation.updates.iter().filter(|update| !update.many_inputs.is_empty());
+        for update in Vec::from_iter(ready.map(|update| update.record)) {
+            let decisions = (0..8).map(|_| UpdateDecision::Write(simulation.create_body())).collect();
+            simulation.finish_update_many(update, decisions);
+            started_updates.push(update);
+        }
+    }
+    simulation.run_all_arrays(signer);
+    let is_refused = |update| matches!(simulation.get_result(update), Some(Err(VolumeError::Overloaded(_))));
+    let committed = updates.iter().filter(|&&update| !is_refused(update));
+    assert!(committed.map(|&update| simulation.get_written_version(update)).collect::<Vec<_>>().len() >= 2);
+    let wasted_count = started_updates.into_iter().filter(|&update| is_refused(update)).count();
+    assert!(wasted_count == 0, "{wasted_count} of 8 updates were refused after their function had run");
+}

@@ -388,3 +388,41 @@ fn a_joiner_without_capacity_does_not_block_a_forced_level() {
     assert_eq!(count_voters(&script, joiners), 2);
     assert!(script.get_status(joiners[2]).is_domain_full);
 }
+
+/// Slot 9 votes in domain 4 and fills it, so that it refuses `down_count` slots. Returns how many of those vote once
+/// slot 9 was asked to hand over to a successor in its own domain.
+fn count_voters_after_handover(down_count: usize) -> usize {
+    let mut script = start_script();
+    let [incumbent, _] = [9, 10].map(|slot| {
+        let node = replace_member(&mut script, slot, 4, None);
+        script.wait_until_role(node, Role::Voter);
+        node
+    });
+    let nodes = Vec::from_iter((0..down_count).map(|slot| replace_member(&mut script, slot, 4, None)));
+    let successor = start_enclave(&mut script, 9, 3, Some(PrefillKind::Successor));
+    script.run_for(SETTLING_TIME);
+    assert!(nodes.iter().all(|&node| script.get_status(node).is_domain_full));
+    assert_eq!(script.get_prefill_status(successor).map(|status| status.stage), Some(PrefillStage::Ready));
+    for _ in 0..30 {
+        if script.is_alive(incumbent) {
+            script.request_handover(incumbent, 0);
+        } else {
+            script.set_route(0, 9, successor);
+        }
+        script.run_for(Duration::from_secs(1));
+    }
+    nodes.iter().filter(|&&node| script.get_status(node).role == Role::Voter).count()
+}
+
+/// Open bug: no member hands over while three slots are down, although only that frees the domain
+/// (journal/controller.md).
+#[test]
+#[should_panic(expected = "the array stays without redundancy")]
+fn a_member_hands_over_to_free_a_domain_that_keeps_three_slots_down() {
+    assert_eq!(
+        count_voters_after_handover(2),
+        1,
+        "a handover beside two slots that are down frees the domain"
+    );
+    assert_eq!(count_voters_after_handover(3), 1, "the array stays without redundancy");
+}

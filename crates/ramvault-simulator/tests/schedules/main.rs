@@ -6,6 +6,7 @@
 
 mod attach;
 mod backoffs;
+mod catch_up;
 mod copied_damage;
 mod domains;
 mod durability;
@@ -24,6 +25,7 @@ mod old_cells;
 mod old_sessions;
 mod permanent_errors;
 mod prefill;
+mod reboots;
 mod refill;
 mod repair_budget;
 mod replay;

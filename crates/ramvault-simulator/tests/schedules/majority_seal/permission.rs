@@ -241,3 +241,17 @@ fn a_candidate_whose_incumbent_was_only_declared_dead_permits_no_seal() {
     script.set_dead_members(successor, &[incumbent], PrefillKind::Successor);
     assert_no_member_seals(&mut script);
 }
+
+/// Open bug: the seal waits for every member that is not removable (journal/majority-seal.md).
+#[test]
+#[should_panic(expected = "the seal waits for the slow member")]
+fn one_slow_member_does_not_delay_the_recovery_from_four_crashes() {
+    let mut script = start_cache_array();
+    let slow_member = script.initial_members[12];
+    let delay = script.hold_messages(move |envelope| envelope.involves_any(&[slow_member]));
+    restart_members(&mut script, 0..4);
+    let has_sealed = script.run_until(SETTLING_TIME, has_majority_sealed);
+    script.release(delay);
+    check_recovery(script, Written(V1));
+    assert!(has_sealed, "the seal waits for the slow member");
+}

@@ -315,3 +315,23 @@ fn a_successor_that_missed_a_stable_write_is_not_listed_with_its_old_shard() {
     recover_home(&mut script);
     assert_eq!(script.get_record(0).find_slot(successor.get_key()), None);
 }
+
+/// Open bug: journal/bugs/dead-candidate-stalled-a-majority-seal.md.
+#[test]
+#[should_panic(expected = "the home needs a second order")]
+fn one_order_recovers_a_home_whose_successor_has_just_died() {
+    let mut script = Script::start();
+    let successor = start_ready_successor(&mut script, 0);
+    let dead_members = script.initial_members[..4].to_vec();
+    lose_members(&mut script, successor, 4);
+    script.run_for(SETTLING_TIME);
+    script.restart_member(0, 0);
+    script.order_recovery(0, &dead_members);
+    script.wait_until("the seal ends", has_majority_sealed);
+    // `recover` repeats its order, for the members that the operator has confirmed.
+    for _ in 0..4 {
+        script.run_for(SETTLING_TIME);
+        script.order_recovery(0, &dead_members);
+    }
+    assert_eq!(count_voters(&script), SLOT_COUNT, "the home needs a second order");
+}

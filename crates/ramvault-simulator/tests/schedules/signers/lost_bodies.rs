@@ -311,3 +311,32 @@ fn a_salvage_reads_the_other_lines_beside_a_lost_line_without_a_header() {
     assert!(matches!(&result, Some(Ok(Outcome::Read(value))) if value.version.epoch == 1), "{result:?}");
     assert_eq!(signer.read_counter(&mut cluster), (VolumeVersion::UNWRITTEN, 0));
 }
+
+/// Open bug: only a signer that has seen the majority seal rewrites such cells, and `status` reports each as a lost sector.
+#[test]
+#[should_panic(expected = "members report a lost sector")]
+fn a_tombstone_is_not_reported_as_lost_after_a_recovery_without_a_signer() {
+    let mut cluster = start_cluster();
+    let mut predecessor = Signer::attach(&mut cluster);
+    predecessor.update_counter(&mut cluster, 1);
+    predecessor.submit(Operation::Write(SectorWrite {
+        sector: SECTOR.into(),
+        body: None,
+        expected_version: None,
+    }));
+    run_signer(&mut cluster, &mut predecessor);
+    crash_signer(&mut cluster, &predecessor);
+    recover_home(&mut cluster);
+    cluster.run_for(SETTLING_TIME);
+
+    let mut signer = Signer::attach(&mut cluster);
+    for sector in 0..signer.volume.get_layout().capacity() {
+        let read = signer.submit(Operation::Read { sector });
+        let result = signer.wait_for_result(&mut cluster, read, SETTLING_TIME);
+        assert!(matches!(result, Some(Ok(_))), "sector {sector}: {result:?}");
+    }
+    run_signer(&mut cluster, &mut signer);
+    let members = cluster.get_members(HOME).into_iter();
+    let damaged_count: u64 = members.map(|member| cluster.get_status(member).damaged_count).sum();
+    assert_eq!(damaged_count, 0, "members report a lost sector, although every sector is readable");
+}

@@ -1,0 +1,102 @@
+//! What a reboot costs. The host has not seen its members exit, so their replacements are candidates, not joiners.
+
+use std::time::Duration;
+
+use ramvault_codec::Geometry;
+use ramvault_protocol::{PrefillKind, Role};
+use ramvault_simulator::{MessageKind, NodeId, ReadValue};
+
+use crate::script::*;
+
+fn reboot_member(script: &mut Script, slot: usize) -> NodeId {
+    let member = script.get_members(0)[slot];
+    script.kill(member);
+    let candidate = script.start_member(0, slot);
+    script.set_dead_members(candidate, &[], PrefillKind::Successor);
+    candidate
+}
+
+fn restart_member(script: &mut Script, slot: usize) -> NodeId {
+    script.restart_member(0, slot)
+}
+
+type ReplaceMember = fn(&mut Script, usize) -> NodeId;
+
+/// Returns the number of seals until five slots of a cache array have voters again.
+fn count_seals_of_zone(replace_member: ReplaceMember) -> u64 {
+    let mut script = Script::start_with(|config| config.geometry = Geometry::new(10, 5, 32).unwrap());
+    let segment = script.get_record(0).segment;
+    for node in [0, 3, 6, 9, 12].map(|slot| replace_member(&mut script, slot)) {
+        script.wait_until_role(node, Role::Voter);
+    }
+    let seal_count = script.get_record(0).segment.0 - segment.0;
+    script.resume_service(ReadValue::Written(V1));
+    seal_count
+}
+
+/// Open bug: a seal swaps one candidate in, and each seal stalls the writer.
+#[test]
+#[should_panic(expected = "consecutive seals")]
+fn the_candidates_of_a_rebooted_zone_share_their_seals() {
+    assert_eq!(count_seals_of_zone(restart_member), 1, "joiners share one seal");
+    let seal_count = count_seals_of_zone(reboot_member);
+    assert!(seal_count <= 2, "the reboot caused {seal_count} consecutive seals");
+}
+
+/// Writes each sector once while the fill of slot 0 makes no progress. Returns how many writes commit.
+fn count_commits_during_fill(replace_member: ReplaceMember) -> u32 {
+    let mut script = Script::start_with(|config| config.member.spare_limit = Some(4));
+    let writer = script.writer;
+    script.drop_messages(match_kind(MessageKind::RefillReply));
+    let node = replace_member(&mut script, 0);
+    script.run_for(Duration::from_secs(1));
+    let commit_count = (0..SECTOR_COUNT).take_while(|&sector| {
+        let token = script.begin_write(writer, sector, V2);
+        script.run_until(SETTLING_TIME, |cluster| cluster.is_committed(writer, token))
+    });
+    let commit_count = commit_count.count() as u32;
+    assert_ne!(script.get_status(node).role, Role::Voter);
+    commit_count
+}
+
+/// Open bug: the dead member stays in the record, and holds `stable` back until the swap.
+#[test]
+#[should_panic(expected = "writes pause until the fill ends")]
+fn the_fill_after_a_reboot_pauses_no_write_at_a_reduced_spare_limit() {
+    assert_eq!(count_commits_during_fill(restart_member), SECTOR_COUNT, "a joiner frees the spares");
+    assert_eq!(count_commits_during_fill(reboot_member), SECTOR_COUNT, "writes pause until the fill ends");
+}
+
+/// Returns the time until a rebooted slot of a recovered home votes.
+fn measure_reboot_of_recovered_home(has_lost_sectors: bool) -> Duration {
+    const HOME_SECTOR_COUNT: u32 = 64;
+    let mut script = Script::start_with(|config| {
+        config.sector_counts = vec![HOME_SECTOR_COUNT];
+        config.member.limits.fetch_sectors = 4;
+    });
+    let (writer, dead_members) = (script.writer, script.initial_members[..4].to_vec());
+    let joiners = [0, 1, 2, 3].map(|slot| script.restart_member(0, slot));
+    script.order_recovery(0, &dead_members);
+    joiners.into_iter().for_each(|joiner| script.wait_until_role(joiner, Role::Voter));
+    assert_eq!(script.read(writer, SECTOR), ReadValue::Corrupt);
+    if !has_lost_sectors {
+        (0..HOME_SECTOR_COUNT).for_each(|sector| script.write(writer, sector, V2));
+    }
+    script.run_for(SETTLING_TIME);
+    let (start_time, candidate) = (script.get_time(), reboot_member(&mut script, 12));
+    assert!(
+        script.run_until(20 * SETTLING_TIME, |cluster| cluster.get_status(candidate).role == Role::Voter)
+    );
+    script.get_time() - start_time
+}
+
+/// Open bug: a candidate proves every loss again, and each gather waits for the dead member.
+#[test]
+#[should_panic(expected = "lost sectors delay the swap")]
+fn lost_sectors_do_not_slow_the_healing_of_a_reboot() {
+    let [intact_time, lost_time] = [false, true].map(measure_reboot_of_recovered_home);
+    assert!(
+        lost_time <= intact_time + Duration::from_secs(2),
+        "lost sectors delay the swap from {intact_time:?} to {lost_time:?}"
+    );
+}
