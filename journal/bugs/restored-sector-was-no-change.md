@@ -8,6 +8,6 @@ Found by a model tester, in two forms. A signer called `restore_in_place` during
 A restore uses up a version number. Without that, an idle volume's snapshots all have one version, and every later increment would repeat every restored sector.
 The log belongs to one attachment, so the first increment after an attach reads all of its parent's lost sectors again.
 
-**Cost.** 24 bytes per restored sector, for at most twice the capacity. `list_changed_sectors` now names restored sectors too. The simulator's check of increments allows an old version only for a sector whose offered copy was sent again.
+**Cost.** 24 bytes per restored sector, for at most twice the capacity. `list_changed_sectors` now names restored sectors too. The simulator's check of increments allows an old version only for a sector that an offer has restored, or may have restored before it ended without a result.
 
 **Tests.** `a_restored_sector_is_pending_in_an_online_migration` and `only_the_next_increment_has_a_restored_sector`.

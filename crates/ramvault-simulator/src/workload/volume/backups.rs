@@ -48,12 +48,9 @@ struct Scan {
     items: BTreeMap<u64, ScanValue>,
     /// The second items of a partial scan: the committed values beneath open writes.
     earlier_items: BTreeMap<u64, ScanValue>,
+    is_partial: bool,
     has_open_call: bool,
     is_complete: bool,
-}
-
-fn is_partial(id: SnapshotId) -> bool {
-    id % 2 == 1
 }
 
 /// One signer's part.
@@ -74,8 +71,9 @@ pub(super) struct Backups {
     offers: Vec<Vec<(u64, SectorValue)>>,
     /// By sector and version, each with the array of its first write.
     sent_values: BTreeMap<(u64, VolumeVersion), (usize, SectorValue)>,
-    /// The sectors whose value a signer has sent again after an offer. An increment may have them under an old version.
-    restorable_sectors: BTreeSet<u64>,
+    /// By offer: the sectors that it has restored, or may have while it has no result. An increment may have them
+    /// under an old version.
+    restored_sectors: Vec<BTreeSet<u64>>,
     has_final_offer: bool,
     /// The scan of the final check.
     final_snapshot: Option<SnapshotId>,
@@ -92,7 +90,7 @@ impl Backups {
             scans: Vec::new(),
             offers: Vec::new(),
             sent_values: BTreeMap::new(),
-            restorable_sectors: BTreeSet::new(),
+            restored_sectors: Vec::new(),
             has_final_offer: false,
             final_snapshot: None,
         }
@@ -109,12 +107,6 @@ impl Backups {
                 true => SectorContent::Discarded,
                 false => SectorContent::Written(plaintext.body.clone()),
             };
-            let is_offered = |copies: &Vec<(u64, SectorValue)>| {
-                copies.iter().any(|(other, copy)| (*other, copy.version) == (sector, version))
-            };
-            if self.offers.iter().any(is_offered) {
-                self.restorable_sectors.insert(sector);
-            }
             self.sent_values.entry((sector, version)).or_insert((array, SectorValue { version, content }));
         }
     }
@@ -150,7 +142,7 @@ impl VolumeWorkload {
             (0..5, _) => self.offer_copies(cluster, index),
             (5, Some(id)) => self.release_snapshot(cluster, index, id),
             (9.., Some(id)) => self.read_batch(cluster, index, id),
-            _ => _ = self.start_snapshot(cluster, index),
+            _ => _ = self.start_snapshot(cluster, index, self.backups.scans.len() % 2 == 1),
         }
     }
 
@@ -170,11 +162,11 @@ impl VolumeWorkload {
         self.submit(cluster, index, Operation::Snapshot(id, command.into()), Request::Backup(request));
     }
 
-    fn start_snapshot(&mut self, cluster: &mut Cluster, index: usize) -> SnapshotId {
+    fn start_snapshot(&mut self, cluster: &mut Cluster, index: usize, is_partial: bool) -> SnapshotId {
         let id = self.backups.scans.len() as SnapshotId;
-        self.backups.scans.push(Scan { floors: self.history.get_floors(), ..Scan::default() });
+        self.backups.scans.push(Scan { floors: self.history.get_floors(), is_partial, ..Scan::default() });
         self.signers[index].backups.open_snapshots.push(id);
-        let command = if is_partial(id) { SnapshotCommand::StartPartial } else { SnapshotCommand::Start };
+        let command = if is_partial { SnapshotCommand::StartPartial } else { SnapshotCommand::Start };
         self.submit_command(cluster, index, id, command);
         id
     }
@@ -213,6 +205,8 @@ impl VolumeWorkload {
         copies.retain(|_| random.draw_bool(probability));
         let mode = random.choose(&[OfferMode::DryRun, OfferMode::Restore, OfferMode::Restore]);
         let request = BackupRequest::Offer { offer_index: self.backups.offers.len() };
+        let restorable_copies = copies.iter().filter(|_| mode == OfferMode::Restore);
+        self.backups.restored_sectors.push(restorable_copies.map(|&(sector, _)| sector).collect());
         self.backups.offers.push(copies.clone());
         self.submit(cluster, index, Operation::OfferCopies { copies, mode }, Request::Backup(request));
     }
@@ -303,7 +297,7 @@ impl VolumeWorkload {
             ScanValue::Erased => self.coverage.add("erased_items", 1),
         }
         let scan = &mut self.backups.scans[id as usize];
-        let is_second = is_partial(id)
+        let is_second = scan.is_partial
             && matches!(scan.items.get(&sector), Some(ScanValue::Missing | ScanValue::Lost(None)));
         if is_second {
             self.coverage.add("earlier_items", 1);
@@ -315,6 +309,11 @@ impl VolumeWorkload {
 
     /// Every later read is checked too, so a wrongly restored copy also fails there.
     fn check_offer(&mut self, offer_index: usize, outcomes: &[CopyOutcome], floors: &Floors) {
+        let results = self.backups.offers[offer_index].iter().zip(outcomes);
+        let restored = BTreeSet::from_iter(
+            results.filter(|(_, outcome)| **outcome == CopyOutcome::Restored).map(|(copy, _)| copy.0),
+        );
+        self.backups.restored_sectors[offer_index].retain(|sector| restored.contains(sector));
         for ((sector, copy), &outcome) in self.backups.offers[offer_index].iter().zip(outcomes) {
             let floor = floors[*sector as usize];
             assert!(
@@ -350,7 +349,7 @@ impl VolumeWorkload {
             Some(id) if open_snapshots.contains(&id) => self.read_batch(cluster, index, id),
             _ => {
                 open_snapshots.into_iter().for_each(|id| self.release_snapshot(cluster, index, id));
-                self.backups.final_snapshot = Some(self.start_snapshot(cluster, index));
+                self.backups.final_snapshot = Some(self.start_snapshot(cluster, index, false));
             }
         }
         self.drain_signer(cluster, index);
@@ -360,7 +359,7 @@ impl VolumeWorkload {
     /// Call at the end of the run, so that a write below a snapshot's version that commits late fails the check too.
     pub(super) fn check_scans(&self, cluster: &Cluster) {
         let values = self.backups.list_committed_values(cluster);
-        for (id, scan) in (0..).zip(&self.backups.scans) {
+        for scan in &self.backups.scans {
             let (Some(version), Some(since)) = (scan.version, scan.since) else { continue };
             for (&sector, item) in &scan.earlier_items {
                 let is_correct = match item {
@@ -384,7 +383,11 @@ impl VolumeWorkload {
                     Some(ScanValue::Stored(actual)) => {
                         *actual == expected
                             && (expected.version >= since
-                                || self.backups.restorable_sectors.contains(&sector))
+                                || self
+                                    .backups
+                                    .restored_sectors
+                                    .iter()
+                                    .any(|sectors| sectors.contains(&sector)))
                     }
                     Some(ScanValue::Lost(lost)) => lost.is_none_or(|lost| lost == expected.version),
                     Some(ScanValue::Erased) => expected.content.get_body().is_some(),
@@ -395,7 +398,7 @@ impl VolumeWorkload {
                             .backups
                             .sent_values
                             .range((sector, version)..(sector + 1, VolumeVersion::UNWRITTEN));
-                        is_partial(id) || cluster.has_exceeded_limit(home) || later_writes.next().is_some()
+                        scan.is_partial || cluster.has_exceeded_limit(home) || later_writes.next().is_some()
                     }
                     None => !scan.is_complete || expected.version < since,
                 };
