@@ -58,7 +58,8 @@ fn reads_refuse_with_the_cause_after_all_enclaves_restart_blank() {
     cluster.kill_slots(&Vec::from_iter(0..13));
     // The signer has this sector in its read cache, and cannot prove that it is still current.
     assert!(matches!(volume.read(3).wait(), Err(Error::Lost { .. })));
-    drop(volume);
+    // A drop would close it in the background, and the command could still find it connected.
+    ramvault::block_on(volume.close()).ok();
     assert_refusal(cluster.read_sector(3), "blank");
     assert_refusal(cluster.read_sector(4), "blank");
 }
