@@ -34,7 +34,7 @@ Each of the 17 mutations in `scripts/mutations/backup-model.toml` fails one of t
 
 It found [an unfinished full backup that a new chain skipped](bugs/new-chain-skipped-an-unfinished-full-backup.md), and [an unwritten sector that became lost](bugs/full-backup-omitted-an-unwritten-sector.md).
 
-Of the seeds 1000 to 2499 and 3000 to 3799, two failed after those fixes. Seed 3362 retried a migration without a delay, before the signer had confirmed a loss. Seed 2192 showed that retention can report a missing backup after its count was raised. A full backup that it had kept only for some lost sectors then counts as kept, and refers to a deleted one for another sector. The report is true and nothing is lost, so the model permits it after a lower count.
+Of the seeds 1000 to 2499 and 3000 to 3799, two failed after those fixes. Seed 3362 retried a migration without a delay, before the signer had confirmed a loss. Seed 2192 showed that retention can report a missing backup after its count was raised. A full backup that it had kept only for some lost sectors then counts as kept, and refers to a deleted one for another sector. The report is true and nothing is lost, so the model permits it. At first it did so in every run after one with a lower count, which would also have hidden a wrong deletion. It now does so only while a kept full backup is one that an earlier run did not keep whole.
 
 ## What it does not reach
 
@@ -48,4 +48,4 @@ Of the seeds 1000 to 2499 and 3000 to 3799, two failed after those fixes. Seed 3
 Two removals of a whole backup leave no trace, so the model drops that backup too.
 
 - The newest backup, as [the guide](../docs/guides/backup.md) says.
-- A full backup that was written beside the increments. Those deliberately continue without it. If only it had a sector's newest state, and the next increment has the sector as lost or missing, the reader gives the state of the increment before it. That is a rollback by the time between two consecutive snapshots, or further if that increment lacks the sector too. Increments could name the newest full backup, but the first one after it usually finishes earlier.
+- A full backup that was written beside the increments, if no backup has started between its publication and its removal. The directory is then as it was before that publication. Any later backup [names it](bugs/removed-parallel-full-backup-went-unnoticed.md).

@@ -27,7 +27,6 @@ A model tester found these three in the first version.
 ## Limits
 
 - A signer on another machine that has neither the backup options nor a copy of `credential.backups` serves without backups. So does a Rust signer that starts no loop. The alert fires after 2 minutes.
-- A standby with its own directory cannot see that another directory has replaced its recipient.
-- A volume that a migration or a restore has created is recorded only once one of its signers starts with backups. Its backups do not know the recipients that the earlier volume had replaced.
-- `export` creates its directory, so it does not notice an unmounted disk.
-- The increment of a salvage has the time of the salvage, although it lacks every write that only the cache array had.
+- A standby with its own directory cannot see that another directory has replaced its recipient (`a_standby_with_its_own_disk_and_a_replaced_recipient_is_refused`, expected to fail). That too needs a record in the volume.
+- A volume that a migration or a restore has created is recorded only once one of its signers starts with backups. It [inherits the replaced recipients](bugs/migration-forgot-replaced-recipients.md) only from backups of its direct source in the same directory.
+- `export` [notices an unmounted disk](bugs/export-wrote-below-an-unmounted-disk.md) only for a directory that a signer on the same machine has recorded.

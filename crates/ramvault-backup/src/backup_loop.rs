@@ -236,6 +236,7 @@ impl Worker {
             None => Catalog::open(&self.shared.options.directory, key)?,
         };
         self.check_directory(&catalog)?;
+        catalog.import_source = self.volume.get_import_source();
         if self.shared.options.has_predecessor {
             catalog.first_sequence = u64::from(self.volume.epoch()) * SEQUENCES_PER_EPOCH + 1;
         }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ramvault::ManifestVerifyingKey;
+use ramvault::{ManifestVerifyingKey, VolumeId};
 use ramvault_codec::compute_digest;
 
 use crate::manifest::{MAX_MANIFEST_BYTES, check_size};
@@ -87,7 +87,7 @@ impl Backup {
 }
 
 /// Returns `None` unless `path` is a regular file. Opening a pipe would block.
-fn read_file_size(path: &Path) -> Result<Option<u64>, BackupError> {
+pub(crate) fn read_file_size(path: &Path) -> Result<Option<u64>, BackupError> {
     match fs::metadata(path) {
         Ok(metadata) => Ok(metadata.is_file().then_some(metadata.len())),
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
@@ -146,6 +146,8 @@ pub struct Catalog {
     pub(crate) is_directory_present: bool,
     /// The number of the first backup in an empty directory.
     pub(crate) first_sequence: u64,
+    /// Identifies the volume that this one was migrated or restored from.
+    pub(crate) import_source: Option<VolumeId>,
     key: ManifestVerifyingKey,
     names: BTreeSet<BackupName>,
     verified_backups: BTreeMap<BackupName, Arc<Backup>>,
@@ -179,6 +181,7 @@ impl Catalog {
             directory,
             is_directory_present: false,
             first_sequence: 1,
+            import_source: None,
             key,
             names: BTreeSet::new(),
             verified_backups: BTreeMap::new(),
@@ -244,6 +247,11 @@ impl Catalog {
 
     pub(crate) fn find_newest_intact_backup(&mut self) -> Option<Arc<Backup>> {
         self.list_names().into_iter().rev().find_map(|name| self.load_backup(name).ok())
+    }
+
+    pub(crate) fn find_newest_complete_backup(&mut self) -> Option<Arc<Backup>> {
+        let mut backups = self.list_names().into_iter().rev().filter_map(|name| self.load_backup(name).ok());
+        backups.find(|backup| backup.manifest.counts.missing_count == 0)
     }
 
     /// Returns the newest full backup with all later increments. It never settles for an older state.

@@ -51,6 +51,7 @@ pub fn export_backup(
 ) -> Result<Backup, BackupError> {
     let key = volume.get_manifest_key();
     let mut catalog = Catalog::open(&options.directory, key.get_verifying_key())?;
+    catalog.import_source = volume.get_import_source();
     delete_abandoned_directories(&catalog.directory, volume.epoch())?;
     let chain = load_continuable_chain(&mut catalog, options).ok().filter(|_| !is_full);
     Export::start_next(block_on(volume.snapshot())?, key, &mut catalog, chain.as_ref(), options)?
@@ -79,7 +80,8 @@ pub fn export_snapshot(
 /// Like [`export_backup`], for a snapshot of a [`ramvault::SalvageVolume`].
 ///
 /// The directory's backups may have newer values than the snapshot, which a full backup would hide. So it writes only an
-/// increment if there are any, and fails if it cannot continue their chain.
+/// increment if there are any, and fails if it cannot continue their chain. It has the time of the newest complete one,
+/// because any later write may have been only in the cache array.
 pub fn export_salvage(
     snapshot: Snapshot,
     key: &ManifestSigningKey,
@@ -90,6 +92,8 @@ pub fn export_salvage(
     let has_backups = !catalog.list_names().is_empty();
     let chain = has_backups.then(|| load_continuable_chain(&mut catalog, options)).transpose()?;
     let mut export = Export::start_next(snapshot, key, &mut catalog, chain.as_ref(), options)?;
+    export.writer.manifest.unix_time_ms =
+        catalog.find_newest_complete_backup().map_or(0, |backup| backup.manifest.unix_time_ms);
     export.salvage_filter = chain.map(|chain| SalvageFilter::new(&mut catalog, &chain));
     export.write_backup(|sector_count| {
         report_progress(sector_count);

@@ -3,6 +3,8 @@
 //! The signer names those backups in the manifest. The reader follows the same references as retention, so it can
 //! tell a backup that retention has deleted from one that is withheld.
 
+use std::collections::BTreeSet;
+
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -52,8 +54,28 @@ impl Catalog {
         let digest = self.load_backup(previous_name).ok().map(|backup| backup.manifest_digest);
         let newest = Fallback { name: previous_name, digest, sectors: sectors - skipped_sectors };
         fallbacks.extend(newest.restrict_to(sectors));
+        fallbacks.extend(self.create_parallel_fallback(&newest));
         fallbacks.iter_mut().for_each(|fallback| _ = fallback.sectors.optimize());
         fallbacks
+    }
+
+    /// The chain of `fallback` also loads without a full backup that was written beside its increments, which may all
+    /// have finished first. So this returns a reference to that full backup, for the sectors that only it may have.
+    fn create_parallel_fallback(&mut self, fallback: &Fallback) -> Option<Fallback> {
+        let name = self
+            .iter_names_before(fallback.name)
+            .rfind(|name| name.is_full)
+            .filter(|_| !fallback.name.is_full)?;
+        let (mut sectors, mut digest) = (fallback.sectors.clone(), None);
+        if let Ok(full) = self.load_backup(name) {
+            full.manifest.parent?;
+            sectors -= full.manifest.list_unknown_sectors();
+            digest = Some(full.manifest_digest);
+        }
+        if let Ok(increment) = self.load_backup(BackupName { sequence: name.sequence + 1, is_full: false }) {
+            sectors &= &increment.manifest.lost_sectors | &increment.manifest.unread_sectors;
+        }
+        (!sectors.is_empty()).then_some(Fallback { name, digest, sectors })
     }
 
     /// Returns the references of `full`. No earlier backup has a state of a lost or missing sector that they omit.
@@ -94,6 +116,23 @@ impl Catalog {
             return Err(self.refuse_backup(fallback.name, Defect::Forked { other_name }));
         }
         Ok(chain)
+    }
+}
+
+impl Chain {
+    /// Returns each full backup that the chain lacks and that an increment or `queue` names, oldest first. Its
+    /// `sectors` are those that the next increment could not read, so that no other backup may have their states.
+    pub(crate) fn list_omitted_fulls(&self, queue: &FallbackQueue) -> Vec<Fallback> {
+        let coverages = self.list_increments().iter().filter_map(|backup| backup.manifest.coverage.as_ref());
+        let names = coverages.flat_map(|coverage| &coverage.fallbacks).map(|fallback| fallback.name);
+        let names = names.chain(queue.0.keys().map(|&(name, _)| name).filter(|name| name.is_full));
+        let create_fallback = |name: BackupName| {
+            let index =
+                name.sequence.checked_sub(self.get_full().manifest.sequence).filter(|&index| index > 0)?;
+            let next = &self.list_increments().get(index as usize)?.manifest;
+            Some(Fallback { name, digest: None, sectors: &next.lost_sectors | &next.unread_sectors })
+        };
+        BTreeSet::from_iter(names).into_iter().filter_map(create_fallback).collect()
     }
 }
 

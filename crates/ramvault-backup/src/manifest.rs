@@ -2,13 +2,13 @@
 //!
 //! The file is [`MAGIC`], the format and the length of the body (each a little-endian `u32`), the volume's id, the body,
 //! and the Ed25519 signature of all that. The body is the postcard encoding of [`Manifest`], followed since format 2 by
-//! that of its `coverage` and `replaced_recipients`. Only a signed body is parsed.
+//! that of its `coverage` and `replaced_recipients`. Only `decode_source` parses an unverified body.
 
 use std::collections::BTreeSet;
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use ramvault::{ManifestSigningKey, ManifestVerifyingKey, Version};
+use ramvault::{ManifestSigningKey, ManifestVerifyingKey, Version, VolumeId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,8 @@ pub struct Manifest {
     pub version: Version,
     /// The hash of the manifest that an increment continues, or of the increment that a full backup follows.
     pub parent: Option<Digest>,
-    /// The time of the snapshot by the signer's clock, which the host can set.
+    /// The time of the snapshot by the signer's clock, which the host can set. A salvage has the time of the newest
+    /// complete backup before it, or 0.
     pub unix_time_ms: u64,
     /// The public keys to which the parts are encrypted.
     pub recipients: Vec<String>,
@@ -96,7 +97,8 @@ pub struct Coverage {
     /// Of a full backup: its lost and missing sectors. Of an increment: those of the newest full backup for which it has
     /// no state either.
     pub absent_sectors: RoaringBitmap,
-    /// Of a full backup: where the search for `absent_sectors` continues.
+    /// Of a full backup: where the search for `absent_sectors` continues. Of an increment: the newest full backup,
+    /// with no sectors, so that its removal is detected.
     pub fallbacks: Vec<Fallback>,
 }
 
@@ -128,9 +130,10 @@ impl Manifest {
     }
 
     /// Returns the time since the snapshot, by this machine's clock. It is `Duration::MAX` if the snapshot's time is in
-    /// the future: one of the clocks is wrong, so the backup may be of any age.
+    /// the future: one of the clocks is wrong, so the backup may be of any age. So may one without a time.
     pub fn get_age(&self) -> Duration {
         match get_unix_time_ms() {
+            _ if self.unix_time_ms == 0 => Duration::MAX,
             now_ms if self.unix_time_ms > now_ms + MAX_CLOCK_SKEW_MS => Duration::MAX,
             now_ms => Duration::from_millis(now_ms.saturating_sub(self.unix_time_ms)),
         }
@@ -171,8 +174,24 @@ impl Manifest {
         if !key.verify_manifest(signed_bytes, signature) {
             return Err(Defect::WrongSignature);
         }
-        let body = &signed_bytes[PREFIX_BYTES..];
-        let result = match read_field(0) {
+        Self::parse_body(read_field(0), &signed_bytes[PREFIX_BYTES..])
+    }
+
+    /// Parses a manifest of the volume that `import_source` identifies, whose key a signer does not have. The result is
+    /// unverified, so it may only cause a refusal.
+    pub(crate) fn decode_source(bytes: &[u8], import_source: VolumeId) -> Option<Self> {
+        let (prefix, rest) = bytes.split_first_chunk::<PREFIX_BYTES>()?;
+        let mut volume_id = import_source;
+        volume_id.0.0.copy_from_slice(&prefix[PREFIX_BYTES - 32..]);
+        if ![volume_id, volume_id.derive_restore_id()].contains(&import_source) {
+            return None;
+        }
+        let format = u32::from_le_bytes(prefix[MAGIC.len()..].as_chunks().0[0]);
+        Self::parse_body(format, rest.split_last_chunk::<SIGNATURE_BYTES>()?.0).ok()
+    }
+
+    fn parse_body(format: u32, body: &[u8]) -> Result<Self, Defect> {
+        let result = match format {
             FIRST_FORMAT => postcard::from_bytes_exact(body),
             _ => postcard::from_bytes_exact(body).map(|(manifest, coverage, replaced_recipients)| Self {
                 coverage: Some(coverage),

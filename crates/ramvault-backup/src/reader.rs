@@ -63,10 +63,7 @@ impl BackupReader {
 
     /// Returns the newest backup without missing sectors, also before the chain. No sector's state is older than that.
     pub fn find_newest_complete_backup(&self) -> Option<Arc<Backup>> {
-        let mut catalog = self.catalog.clone();
-        let mut backups =
-            catalog.list_names().into_iter().rev().filter_map(|name| catalog.load_backup(name).ok());
-        backups.find(|backup| backup.manifest.counts.missing_count == 0)
+        self.catalog.clone().find_newest_complete_backup()
     }
 
     /// Fails unless the backups are of the volume `expected`.
@@ -92,7 +89,9 @@ impl BackupReader {
     /// Checks the hash of every part that a read needs, and reports the number of the chain's parts checked so far. Each
     /// later read checks it again.
     pub fn verify_parts(&self, mut report_progress: impl FnMut(u64)) -> Result<(), BackupError> {
-        if !self.chain.get_full().manifest.list_unknown_sectors().is_empty() {
+        if !self.chain.get_full().manifest.list_unknown_sectors().is_empty()
+            || !self.chain.list_omitted_fulls(&Default::default()).is_empty()
+        {
             // Only the plaintext shows which earlier backups are needed.
             let mut stream = self.read_sectors()?;
             while stream.read_part(|_| ())? {
@@ -126,6 +125,12 @@ pub(crate) struct PartResults<T> {
     /// Part `index` comes from `receivers[index % receivers.len()]`.
     receivers: Vec<Receiver<Result<T, BackupError>>>,
     indexes: std::ops::Range<usize>,
+}
+
+impl<T> PartResults<T> {
+    pub fn get_remaining_count(&self) -> usize {
+        self.indexes.len()
+    }
 }
 
 impl<T> Iterator for PartResults<T> {

@@ -9,7 +9,7 @@ use roaring::RoaringBitmap;
 
 use crate::fallback::FallbackQueue;
 use crate::reader::PartResults;
-use crate::{Backup, BackupError, BackupReader, Catalog, Content, Fallback, Part, Record};
+use crate::{Backup, BackupError, BackupReader, Catalog, Chain, Content, Defect, Fallback, Part, Record};
 
 /// The newest backed-up state of each sector, once. A sector that it omits is unwritten in that state.
 ///
@@ -38,14 +38,33 @@ struct Search {
     sectors: Option<RoaringBitmap>,
     /// Whether it has skipped a backup or a part, so that the absence of a record proves nothing.
     has_gap: bool,
+    /// The full backups that the chain lacks, oldest first, each with the number of parts that are older than it.
+    omitted_fulls: Vec<(usize, Fallback)>,
+}
+
+fn list_omitted_fulls(chain: &Chain, queue: &FallbackQueue) -> Vec<(usize, Fallback)> {
+    let count_older_parts = |fallback: &Fallback| {
+        let backups = chain.list_backups().iter().filter(|backup| backup.manifest.get_name() < fallback.name);
+        backups.map(|backup| backup.manifest.parts.len()).sum()
+    };
+    chain
+        .list_omitted_fulls(queue)
+        .into_iter()
+        .map(|fallback| (count_older_parts(&fallback), fallback))
+        .collect()
 }
 
 impl<'a> SectorStream<'a> {
     pub(crate) fn start(reader: &'a BackupReader) -> Result<Self, BackupError> {
         let chain = reader.get_chain();
         let parts = reader.decrypt_parts(chain.list_backups().iter().rev())?;
-        let search =
-            Search { parts, oldest_backup: Arc::clone(chain.get_full()), sectors: None, has_gap: false };
+        let search = Search {
+            parts,
+            oldest_backup: Arc::clone(chain.get_full()),
+            sectors: None,
+            has_gap: false,
+            omitted_fulls: list_omitted_fulls(chain, &FallbackQueue::default()),
+        };
         Ok(Self {
             reader,
             catalog: reader.catalog.clone(),
@@ -60,6 +79,7 @@ impl<'a> SectorStream<'a> {
 
     /// Calls `visit` for each sector that the next part decides. Returns false once every sector has been given.
     pub fn read_part(&mut self, visit: impl FnMut(Record<'_>)) -> Result<bool, BackupError> {
+        self.check_omitted_fulls()?;
         let Some(search) = &mut self.search else { return Ok(false) };
         let is_finished = search.sectors.as_ref().is_some_and(RoaringBitmap::is_empty);
         match (if is_finished { None } else { search.parts.next() }, &search.sectors) {
@@ -80,6 +100,26 @@ impl<'a> SectorStream<'a> {
             }
         }
         Ok(true)
+    }
+
+    /// Fails if the search has reached a removed full backup that may have had the state of an undecided sector.
+    fn check_omitted_fulls(&mut self) -> Result<(), BackupError> {
+        let Some(search) = &mut self.search else { return Ok(()) };
+        let remaining_count = search.parts.get_remaining_count();
+        while let Some((_, full)) =
+            search.omitted_fulls.pop_if(|(part_count, _)| *part_count >= remaining_count)
+        {
+            let is_needed = |sector: &u32| {
+                self.undecided_records.contains_key(sector)
+                    && search.sectors.as_ref().is_none_or(|sectors| sectors.contains(*sector))
+            };
+            let sectors = RoaringBitmap::from_iter(full.sectors.iter().filter(is_needed));
+            if !sectors.is_empty() && !self.reader.are_older_copies_allowed {
+                let cause = self.catalog.refuse_backup(full.name, Defect::Missing);
+                return Err(create_fallback_error(&sectors, cause));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the sector's state, if `record`, which is older than all before it, decides that.
@@ -137,7 +177,16 @@ impl<'a> SectorStream<'a> {
 
     fn start_next_search(&mut self) -> Result<Option<Search>, BackupError> {
         while let Some(fallback) = self.queue.pop_newest() {
-            let (backups, has_gap) = match self.catalog.load_fallback_chain(&fallback) {
+            // A sector can have two references: to a chain, and to that chain's full backup.
+            let sectors =
+                fallback.sectors.iter().filter(|sector| self.undecided_records.contains_key(sector));
+            let Some(fallback) = fallback.restrict_to(&sectors.collect()) else { continue };
+            let mut omitted_fulls = Vec::new();
+            let result = self
+                .catalog
+                .load_fallback_chain(&fallback)
+                .inspect(|chain| omitted_fulls = list_omitted_fulls(chain, &self.queue));
+            let (backups, has_gap) = match result {
                 Ok(chain) => (chain.list_backups().to_vec(), false),
                 Err(_) if self.reader.are_older_copies_allowed => {
                     let names = self.catalog.list_names().into_iter().filter(|&name| name <= fallback.name);
@@ -147,7 +196,13 @@ impl<'a> SectorStream<'a> {
             };
             if let Some(oldest_backup) = backups.first().cloned() {
                 let parts = self.reader.decrypt_parts(backups.iter().rev())?;
-                return Ok(Some(Search { parts, oldest_backup, sectors: Some(fallback.sectors), has_gap }));
+                return Ok(Some(Search {
+                    parts,
+                    oldest_backup,
+                    sectors: Some(fallback.sectors),
+                    has_gap,
+                    omitted_fulls,
+                }));
             }
         }
         Ok(None)

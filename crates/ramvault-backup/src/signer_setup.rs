@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ramvault::{Credential, ManifestVerifyingKey};
+use ramvault::{Credential, ManifestVerifyingKey, VolumeId};
 use ramvault_codec::compute_digest;
 
 use crate::staging::create_directory;
@@ -38,6 +38,7 @@ pub struct SignerSetup {
     pub options: Option<BackupOptions>,
     registry: Registry,
     is_opted_out: bool,
+    import_source: Option<VolumeId>,
 }
 
 #[derive(Clone, Debug)]
@@ -54,10 +55,14 @@ impl SignerBackupArguments {
         (credential, credential_path): (&Credential, &Path),
         is_standby: bool,
     ) -> Result<SignerSetup, BackupError> {
-        let key = credential.get_manifest_key().get_verifying_key();
-        let registry = Registry { path: credential_path.with_added_extension("backups"), key };
-        let mut setup =
-            SignerSetup { options: self.backup.parse_options()?, registry, is_opted_out: self.no_backups };
+        let (registry, import_source) =
+            (Registry::new(credential, credential_path), credential.homes()[0].import_source);
+        let mut setup = SignerSetup {
+            options: self.backup.parse_options()?,
+            registry,
+            is_opted_out: self.no_backups,
+            import_source,
+        };
         setup.check_options()?;
         if let Some(options) = &mut setup.options {
             options.has_predecessor = is_standby;
@@ -86,7 +91,9 @@ impl SignerSetup {
     fn check_options(&self) -> Result<(), BackupError> {
         match &self.options {
             Some(options) => {
-                Catalog::open(&options.directory, self.registry.key)?.check_recipients(&options.recipients)
+                let mut catalog = Catalog::open(&options.directory, self.registry.key)?;
+                catalog.import_source = self.import_source;
+                catalog.check_recipients(&options.recipients)
             }
             None if self.is_opted_out => Ok(()),
             None => self.registry.list_entries()?.pop().map_or(Ok(()), |(_, directory)| {
@@ -96,7 +103,21 @@ impl SignerSetup {
     }
 }
 
+impl BackupOptions {
+    /// Like [`prepare_directory`](Self::prepare_directory), but fails if a signer on this machine has recorded the
+    /// directory beside `credential_path` and it is gone. It records nothing.
+    pub fn prepare_export(&self, credential: &Credential, credential_path: &Path) -> Result<(), BackupError> {
+        Registry::new(credential, credential_path).check_directory(self)?;
+        self.prepare_directory()
+    }
+}
+
 impl Registry {
+    fn new(credential: &Credential, credential_path: &Path) -> Self {
+        let key = credential.get_manifest_key().get_verifying_key();
+        Self { path: credential_path.with_added_extension("backups"), key }
+    }
+
     /// Returns the origin and the directory of each line for this volume.
     fn list_entries(&self) -> Result<Vec<(String, String)>, BackupError> {
         let bytes = match fs::read(&self.path) {
@@ -118,15 +139,23 @@ impl Registry {
     }
 
     /// A directory that this machine has registered is never created again, because its disk may be unmounted.
-    fn register_directory(&self, options: &mut BackupOptions) -> Result<(), BackupError> {
+    /// Returns the volume's subdirectory.
+    fn check_directory(&self, options: &BackupOptions) -> Result<PathBuf, BackupError> {
         let root =
             std::path::absolute(&options.directory).map_err(BackupError::from_io(&options.directory))?;
         let (entries, directory) = (self.list_entries()?, root.join(self.key.volume_id.to_string()));
-        let directory_text = directory.display().to_string();
-        let is_registered = |origin: &str| entries.contains(&(origin.into(), directory_text.clone()));
+        let is_registered =
+            |origin: &str| entries.contains(&(origin.into(), directory.display().to_string()));
         if self.compute_origin().is_ok_and(|origin| is_registered(&origin)) && !directory.is_dir() {
             return Err(BackupError::VanishedDirectory { directory });
         }
+        Ok(directory)
+    }
+
+    fn register_directory(&self, options: &mut BackupOptions) -> Result<(), BackupError> {
+        let (entries, directory) = (self.list_entries()?, self.check_directory(options)?);
+        let directory_text = directory.display().to_string();
+        let is_registered = |origin: &str| entries.contains(&(origin.into(), directory_text.clone()));
         options.has_predecessor |= !entries.is_empty();
         options.prepare_directory()?;
         // Neither a full disk nor a read-only credential may keep a signer from starting.

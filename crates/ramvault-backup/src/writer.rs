@@ -15,7 +15,9 @@ use crate::manifest::get_unix_time_ms;
 use crate::part::{PART_BYTES, get_part_name, write_part};
 use crate::staging::{create_directory, create_staging_directory, publish_directory};
 use crate::version_file::write_version_file;
-use crate::{AsRecord, Backup, BackupError, Catalog, Content, Coverage, Manifest, PartSummary, Recipients};
+use crate::{
+    AsRecord, Backup, BackupError, Catalog, Content, Coverage, Fallback, Manifest, PartSummary, Recipients,
+};
 
 /// Where a new backup joins the catalog.
 #[derive(Clone, Copy)]
@@ -31,7 +33,7 @@ pub enum Position<'a> {
 /// A backup that has its snapshot, but no files yet.
 pub struct BackupWriter {
     catalog: Catalog,
-    manifest: Manifest,
+    pub(crate) manifest: Manifest,
     key: ManifestSigningKey,
     recipients: Recipients,
     /// Threads that encrypt and write parts. Each holds one part's sectors.
@@ -57,9 +59,9 @@ impl BackupWriter {
             Position::FullAfter(parent) => (parent.manifest.sequence, None, Some(parent.get_link())),
         };
         let mut catalog = catalog.clone();
-        let absent_sectors = match position {
+        let coverage = match position {
             Position::NewChain => Default::default(),
-            Position::IncrementOf(_) => list_unknown_sectors_of_newest_full(&mut catalog),
+            Position::IncrementOf(_) => create_increment_coverage(&mut catalog),
             Position::FullAfter(parent) => {
                 catalog.add_name(parent.manifest.get_name());
                 Default::default()
@@ -79,7 +81,7 @@ impl BackupWriter {
             unread_sectors: Default::default(),
             parts: Vec::new(),
             replaced_recipients: catalog.list_replaced_recipients(recipients),
-            coverage: Some(Coverage { absent_sectors, fallbacks: Vec::new() }),
+            coverage: Some(coverage),
         };
         let (key, recipients) = (key.clone(), recipients.clone());
         Self { catalog, manifest, key, recipients, thread_count: 1, part_bytes: PART_BYTES }
@@ -161,10 +163,14 @@ impl BackupWriter {
 }
 
 /// An increment may assert of any sector that it has no state. These are the ones that later full backups ask about.
-fn list_unknown_sectors_of_newest_full(catalog: &mut Catalog) -> roaring::RoaringBitmap {
+fn create_increment_coverage(catalog: &mut Catalog) -> Coverage {
     let name = catalog.list_names().into_iter().rfind(|name| name.is_full);
     let full = name.and_then(|name| catalog.load_backup(name).ok());
-    full.map(|full| full.manifest.list_unknown_sectors()).unwrap_or_default()
+    let digest = full.as_ref().map(|full| full.manifest_digest);
+    Coverage {
+        absent_sectors: full.map(|full| full.manifest.list_unknown_sectors()).unwrap_or_default(),
+        fallbacks: Vec::from_iter(name.map(|name| Fallback { name, digest, sectors: Default::default() })),
+    }
 }
 
 /// Takes the records of one part, and accounts for them in `manifest`.

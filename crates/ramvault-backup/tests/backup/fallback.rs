@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::num::NonZero;
+use std::sync::Arc;
 
 use ramvault::Version;
-use ramvault_backup::{Content, Position, Record};
+use ramvault_backup::{Backup, Content, Position, Record};
 
 use crate::support::*;
 
@@ -170,14 +171,23 @@ fn retention_keeps_an_unreadable_backup_that_may_have_a_lost_sector() {
     assert_eq!(store.read_state().unwrap(), create_state(&[create_write(1, 15)]));
 }
 
+fn write_format_1_backup(
+    store: &Store,
+    position: Position<'_>,
+    counter: u64,
+    records: &[Record<'_>],
+) -> Arc<Backup> {
+    let mut backup = store.write_backup(position, counter, records);
+    backup.manifest.coverage = None;
+    fs::write(backup.path.join("manifest"), backup.manifest.encode(&store.key)).unwrap();
+    store.open_catalog().load_backup(backup.manifest.get_name()).unwrap()
+}
+
 /// Writes chains in format 1. Sector 1 is overwritten in backup 2, and lost in the full backups 3 to 5.
 fn write_format_1_backups() -> Store {
     let store = Store::new();
     let write_backup = |position: Position<'_>, counter, records: &[Record<'_>]| {
-        let mut backup = store.write_backup(position, counter, records);
-        backup.manifest.coverage = None;
-        fs::write(backup.path.join("manifest"), backup.manifest.encode(&store.key)).unwrap();
-        store.open_catalog().load_backup(backup.manifest.get_name()).unwrap()
+        write_format_1_backup(&store, position, counter, records)
     };
     let full = write_backup(Position::NewChain, 10, &[create_write(1, 1)]);
     let mut increment = write_backup(Position::IncrementOf(&full), 20, &[create_write(1, 15)]);
@@ -226,4 +236,64 @@ fn the_committed_value_that_follows_a_missing_record_is_the_sectors_state() {
     // The open write may still commit below this version, so the next increment must read the sector again.
     let full = store.open_catalog().load_backup(store.open_catalog().list_names()[0]).unwrap();
     assert!(full.manifest.unread_sectors.contains(1));
+}
+
+/// Only the full backup 2 has the second write of sector 1. Increment 3 finishes before it, and has `unknown`.
+fn write_state_in_parallel_full(unknown: Record<'_>) -> Store {
+    let store = Store::new();
+    let full = store.write_backup(Position::NewChain, 10, &[create_write(1, 1)]);
+    let second = store.write_backup(Position::IncrementOf(&full), 20, &[]);
+    let slow_writer = store.create_writer(Position::FullAfter(&second), 24);
+    store.write_backup(Position::IncrementOf(&second), 30, &[unknown]);
+    slow_writer.write_backup([Ok(create_write(1, 22))].into_iter()).unwrap();
+    store
+}
+
+#[test]
+fn a_removed_parallel_full_backup_fails_the_read_of_a_sector_that_needs_it() {
+    let continuations: [fn(&Store, Record<'_>); 3] = [
+        |store, unknown| add_increment(store, 40, &[unknown]),
+        |store, unknown| add_full(store, 40, &[unknown]),
+        |store, unknown| _ = store.write_backup(Position::NewChain, 40, &[unknown]),
+    ];
+    for (continue_backups, unknown) in continuations.into_iter().flat_map(|add| [(add, LOST), (add, MISSING)])
+    {
+        let store = write_state_in_parallel_full(unknown);
+        continue_backups(&store, unknown);
+        assert_eq!(store.read_state().unwrap(), create_state(&[create_write(1, 22)]));
+        fs::remove_dir_all(store.get_path("0000000002-full")).unwrap();
+        let mut reader = store.open_reader(None).unwrap();
+        for result in [read_state(&reader).map(drop), reader.verify_parts(drop)] {
+            let error = result.expect_err("sector 1 has an outdated state");
+            assert!(error.to_string().contains("0000000002-full is missing"), "{error}");
+        }
+        reader.allow_older_copies();
+        assert_eq!(read_state(&reader).unwrap(), create_state(&[create_write(1, 1)]));
+    }
+}
+
+#[test]
+fn a_removed_parallel_full_backup_does_not_matter_if_the_increments_have_its_states() {
+    let store = write_state_in_parallel_full(MISSING);
+    add_increment(&store, 40, &[create_write(1, 22)]);
+    add_increment(&store, 50, &[LOST]);
+    fs::remove_dir_all(store.get_path("0000000002-full")).unwrap();
+    assert_eq!(store.read_state().unwrap(), create_state(&[create_write(1, 22)]));
+}
+
+/// An open bug: format 1 does not record which chains its retention has deleted (`journal/backup-fallbacks.md`).
+#[test]
+#[should_panic(expected = "sector 1 has an outdated state")]
+fn a_withheld_chain_of_format_1_between_equal_losses_fails_the_read() {
+    let store = Store::new();
+    write_format_1_backup(&store, Position::NewChain, 10, &[create_write(1, 1)]);
+    write_format_1_backup(&store, Position::NewChain, 20, &[LOST]);
+    let full = write_format_1_backup(&store, Position::NewChain, 30, &[LOST]);
+    write_format_1_backup(&store, Position::IncrementOf(&full), 40, &[create_write(1, 35)]);
+    write_format_1_backup(&store, Position::NewChain, 50, &[LOST]);
+    assert_eq!(store.read_state().unwrap(), create_state(&[create_write(1, 35)]));
+    for name in ["0000000003-full", "0000000004-incremental"] {
+        fs::remove_dir_all(store.get_path(name)).unwrap();
+    }
+    assert!(store.read_state().is_err(), "sector 1 has an outdated state");
 }

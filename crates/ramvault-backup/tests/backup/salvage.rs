@@ -1,7 +1,10 @@
 //! A salvage adds a home's copy of a sector only if no backup can have a newer state.
 
+use std::fs;
+use std::time::Duration;
+
 use ramvault::{Version, block_on};
-use ramvault_backup::{BackupWriter, Content, Position, Record, export_salvage};
+use ramvault_backup::{BackupWriter, Content, Position, Record, export_backup, export_salvage};
 
 use crate::backup_loop::*;
 use crate::support::*;
@@ -37,4 +40,23 @@ fn a_salvage_hides_no_backed_up_value_and_adds_what_the_backups_lack() {
         assert!(state[&line.sector] == encode_record(*line), "sector {} has the home's copy", line.sector);
     }
     assert!(state[&4] == homes[&4], "sector 4 lacks the home's newer copy");
+}
+
+#[test]
+fn a_salvage_has_the_age_of_the_backups_that_it_continues() {
+    let (_cluster, volume, store) = start_volume();
+    let options = create_options(&store);
+    let write_salvage =
+        || export_salvage(block_on(volume.snapshot()).unwrap(), &store.key, &options, drop).unwrap();
+    let get_age =
+        || store.open_reader(None).unwrap().find_newest_complete_backup().unwrap().manifest.get_age();
+    let mut full = export_backup(&volume, &options, true, drop).unwrap();
+    full.manifest.unix_time_ms -= 3_600_000;
+    fs::write(full.path.join("manifest"), full.manifest.encode(&store.key)).unwrap();
+    write_salvage();
+    assert!((3_600..7_200).contains(&get_age().as_secs()), "the age is {:?}, expected an hour", get_age());
+
+    fs::remove_dir_all(store.get_root()).unwrap();
+    write_salvage();
+    assert_eq!(get_age(), Duration::MAX, "every backup was withheld");
 }

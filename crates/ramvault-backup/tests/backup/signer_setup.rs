@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use ramvault::OnlineMigrationSpec;
 use ramvault::testing::TestVolume;
 use ramvault_backup::{BackupError, SignerBackupArguments, SignerSetup, export_backup};
 
@@ -115,6 +116,30 @@ fn a_signer_that_restarts_without_its_disk_is_refused() {
     assert!(prepare_signer(&cluster, &store, &words).unwrap().options.unwrap().has_predecessor);
 }
 
+#[test]
+fn a_recipient_stays_replaced_after_a_migration_or_a_restore() {
+    let ((cluster, volume, store), new_key_store) = (start_volume(), Store::new());
+    let [_, options] = [&store, &new_key_store].map(|key_store| {
+        let options =
+            prepare_signer(&cluster, &store, &list_words(&store, key_store)).unwrap().options.unwrap();
+        export_backup(&volume, &options, false, drop).unwrap();
+        options
+    });
+    let assert_refused = |target: &TestVolume| {
+        let result = prepare_signer(target, &store, &list_words(&store, &store));
+        assert!(matches!(result, Err(BackupError::ReplacedRecipient { .. })), "{result:?}");
+        prepare_signer(target, &store, &list_words(&store, &new_key_store)).unwrap();
+    };
+    let target = cluster.start_migration_target(CAPACITY);
+    volume.migrate_to(&OnlineMigrationSpec::new(&target.credential, &target.addresses)).unwrap();
+    assert_refused(&target);
+    export_backup(&volume, &options, false, drop).unwrap();
+    assert_refused(&target);
+    assert_refused(&TestVolume::start_restore_target(target.credential.compute_volume_id(), CAPACITY));
+    prepare_signer(&TestVolume::start(1), &store, &list_words(&store, &store))
+        .expect("an unrelated volume has its own recipients");
+}
+
 /// An open bug: the volume itself does not record its backups (`journal/backup-progress.md`). Only an alert covers it.
 #[test]
 #[should_panic(expected = "the takeover would end the backups")]
@@ -122,4 +147,18 @@ fn a_signer_on_another_machine_without_backup_options_is_refused() {
     let (cluster, _volume, store) = start_volume();
     prepare_signer(&cluster, &store, &list_words(&store, &store)).unwrap();
     assert!(prepare_signer(&cluster, &Store::new(), &[]).is_err(), "the takeover would end the backups");
+}
+
+/// An open bug: only the backups record a replaced recipient (`journal/backup-progress.md`).
+#[test]
+#[should_panic(expected = "the standby would use a replaced recipient")]
+fn a_standby_with_its_own_disk_and_a_replaced_recipient_is_refused() {
+    let ((cluster, volume, store), new_key_store, standby_store) =
+        (start_volume(), Store::new(), Store::new());
+    for key_store in [&store, &new_key_store] {
+        let setup = prepare_signer(&cluster, &store, &list_words(&store, key_store)).unwrap();
+        export_backup(&volume, setup.options.as_ref().unwrap(), false, drop).unwrap();
+    }
+    let result = prepare_signer(&cluster, &standby_store, &list_words(&standby_store, &store));
+    assert!(result.is_err(), "the standby would use a replaced recipient");
 }

@@ -19,6 +19,8 @@ pub struct ModelBackup {
     pub scan: ScanResult,
     pub recipient_index: usize,
     pub has_parallel_increments: bool,
+    /// The newest full backup in the directory at its start.
+    pub preceding_full_name: Option<BackupName>,
     pub condition: Condition,
 }
 
@@ -66,8 +68,8 @@ pub struct Archive {
     pub key: ManifestSigningKey,
     pub root: PathBuf,
     pub backups: BTreeMap<BackupName, ModelBackup>,
-    /// Of the runs of the retention so far.
-    min_kept_full_count: NonZeroUsize,
+    /// A run of the retention has kept the full backups before this one only for some sectors or recipients.
+    retention_boundary: Option<BackupName>,
 }
 
 impl Archive {
@@ -76,7 +78,7 @@ impl Archive {
             key: ManifestSigningKey::from_seed([volume_index as u8; 32], [1; 32]),
             root,
             backups: BTreeMap::new(),
-            min_kept_full_count: NonZeroUsize::MAX,
+            retention_boundary: None,
         }
     }
 
@@ -180,11 +182,13 @@ impl Archive {
             needed_copies.extend(state.item.map(|(name, item)| (sector, name, item)));
         }
 
+        let full_names = self.open_catalog().list_names().into_iter().rev().filter(|name| name.is_full);
+        let oldest_kept_name = full_names.take(kept_full_count.get()).last();
         let result = self.open_catalog().delete_old_backups(kept_full_count);
         // A full backup that a lower count kept only for some sectors can refer to a deleted one for the others.
-        let is_reference_deleted = kept_full_count > self.min_kept_full_count
+        let is_reference_deleted = oldest_kept_name < self.retention_boundary
             && result.as_ref().is_err_and(|error| error.get_defect() == Some(&Defect::Missing));
-        self.min_kept_full_count = self.min_kept_full_count.min(kept_full_count);
+        self.retention_boundary = self.retention_boundary.max(oldest_kept_name);
         assert!(
             result.is_ok() || is_reference_deleted || has_damage || self.backups.is_empty(),
             "retention: no backup is damaged, but {result:?}"
@@ -256,13 +260,15 @@ impl Archive {
     pub fn remove_backup(&mut self, name: BackupName, original_path: PathBuf) -> bool {
         let is_newest = self.open_catalog().list_names().last() == Some(&name);
         self.move_original(name, &self.get_path(name), original_path);
-        let backup = self.backups.get_mut(&name).unwrap();
-        if !is_newest && !backup.has_parallel_increments {
+        if !is_newest && !self.is_untraceable(name) {
             return true;
         }
-        (backup.scan, backup.condition) = (ScanResult::default(), Condition::Destroyed);
         let newest_name = self.open_catalog().list_names().pop();
         self.backups.retain(|&name, _| Some(name) <= newest_name);
+        for name in Vec::from_iter(self.backups.keys().copied().filter(|&name| self.is_untraceable(name))) {
+            let backup = self.backups.get_mut(&name).unwrap();
+            (backup.scan, backup.condition) = (ScanResult::default(), Condition::Destroyed);
+        }
         for backup in self
             .backups
             .values_mut()
@@ -271,6 +277,14 @@ impl Archive {
             backup.condition = Condition::Destroyed;
         }
         false
+    }
+
+    /// Whether `name` is a removed full backup that every later backup ran beside, or followed its removal.
+    fn is_untraceable(&self, name: BackupName) -> bool {
+        let backup = &self.backups[&name];
+        backup.has_parallel_increments
+            && matches!(&backup.condition, Condition::Damaged { path, .. } if *path == self.get_path(name))
+            && self.backups.values().all(|other| other.preceding_full_name != Some(name))
     }
 
     pub fn repair_files(&mut self) {

@@ -31,6 +31,7 @@ pub struct OpenBackup {
     snapshot: OpenSnapshot,
     writer: BackupWriter,
     has_parallel_increments: bool,
+    preceding_full_name: Option<BackupName>,
 }
 
 /// A copy that an application keeps current with nothing but the lists of changes.
@@ -128,12 +129,18 @@ impl Run {
         let mut writer =
             BackupWriter::new(&archive.open_catalog(), position, description, &archive.key, recipients);
         writer.part_bytes = 5 * SECTOR_BYTES;
-        OpenBackup { snapshot, writer, has_parallel_increments: matches!(position, Position::FullAfter(_)) }
+        let preceding_full_name = archive.open_catalog().list_names().into_iter().rfind(|name| name.is_full);
+        OpenBackup {
+            snapshot,
+            writer,
+            has_parallel_increments: matches!(position, Position::FullAfter(_)),
+            preceding_full_name,
+        }
     }
 
     /// Publishes `backup`, unless its scan or the disk fails.
     fn finish_backup(&mut self, backup: OpenBackup) -> Option<Backup> {
-        let OpenBackup { snapshot, writer, has_parallel_increments } = backup;
+        let OpenBackup { snapshot, writer, has_parallel_increments, preceding_full_name } = backup;
         let scan = self.scan_snapshot(&snapshot)?;
         let has_write_error = self.random.random_bool(0.04);
         let error = BackupError::Io { path: "part".into(), cause: io::ErrorKind::StorageFull.into() };
@@ -165,9 +172,10 @@ impl Run {
             }
         }
         let condition = Condition::Intact;
-        archive
-            .backups
-            .insert(name, ModelBackup { scan, recipient_index, has_parallel_increments, condition });
+        archive.backups.insert(
+            name,
+            ModelBackup { scan, recipient_index, has_parallel_increments, preceding_full_name, condition },
+        );
         self.check_backups();
         Some(backup)
     }

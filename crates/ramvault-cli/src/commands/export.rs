@@ -51,7 +51,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = arguments.attach.cluster.open()?;
     let credential = cluster.load_credential()?;
     let capacity = credential.capacity();
-    options.prepare_directory()?;
+    options.prepare_export(&credential, &cluster.directory().get_credential_path())?;
     let report_progress = create_logging_reporter();
     let report_count = move |sector_count| report_progress("exporting sectors", sector_count, capacity);
     // A failed close changes no result.

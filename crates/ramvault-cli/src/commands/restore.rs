@@ -107,7 +107,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         newest.sequence,
         key.volume_id,
         newest.version,
-        describe_age(age),
+        describe_age(newest),
         chain.get_full().manifest.get_name(),
         chain.list_increments().len(),
         HumanBytes(bytes)
@@ -140,10 +140,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     write_output(format!("{}\n", if arguments.json { fields.to_string() } else { text }).as_bytes()).map(drop)
 }
 
-fn describe_age(age: Duration) -> String {
-    match age {
+fn describe_age(manifest: &ramvault_backup::Manifest) -> String {
+    match manifest.get_age() {
+        _ if manifest.unix_time_ms == 0 => {
+            "is a salvage with no complete backup before it, so its age is unknown".into()
+        }
         Duration::MAX => "has a time in the future, so its age is unknown".into(),
-        _ => format!("is {} old", HumanDuration(age)),
+        age => format!("is {} old", HumanDuration(age)),
     }
 }
 
@@ -158,10 +161,11 @@ fn check_age(reader: &BackupReader, limit_seconds: u64) -> Result<()> {
         0 => "the newest backup",
         _ => "the newest backup without missing sectors",
     };
+    ensure!(complete.manifest.unix_time_ms != 0, "{subject} {}", describe_age(&complete.manifest));
     ensure!(
         age != Duration::MAX,
         "{subject} {}. Check this machine's clock and the signer's",
-        describe_age(age)
+        describe_age(&complete.manifest)
     );
     ensure!(
         age.as_secs() <= limit_seconds,

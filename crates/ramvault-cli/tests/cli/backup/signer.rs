@@ -88,6 +88,16 @@ fn a_standby_without_backups_exits_when_the_volume_gets_some() {
 }
 
 #[test]
+fn export_refuses_the_signers_backup_directory_if_it_is_gone() {
+    let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
+    assert_success(run_with_input(create_signer_command(&cluster).args(store.list_loop_arguments()), b""));
+    std::fs::rename(store.get_path("backups"), store.get_path("unmounted")).unwrap();
+    assert_refusal(store.run_export(&cluster), "is gone. Mount its disk");
+    std::fs::rename(store.get_path("unmounted"), store.get_path("backups")).unwrap();
+    assert_success(store.run_export(&cluster));
+}
+
+#[test]
 fn a_dry_run_refuses_a_future_time_and_a_damaged_earlier_backup() {
     let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
     super::write_sectors(&cluster, 1..2, 1);
