@@ -300,7 +300,11 @@ fn the_offer_has_every_value_beneath_open_writes() {
             let (owner, sector) = (simulation.attach_signer(), simulation.find_sectors(0)[0]);
             let array = if write_routing == WriteRouting::AlwaysDirect { 0 } else { CACHE };
             simulation.commit_writes(owner, [sector]);
-            (0..2).for_each(|_| _ = simulation.write(owner, sector));
+            for _ in 0..2 {
+                simulation.write(owner, sector);
+                simulation.run_confirmations(owner);
+            }
+            assert_eq!(simulation.signers[owner].connections[array].ordered_commands.len(), 2);
             // The seal keeps only the first writes, and the owner's rewrite comes too late.
             let cell_count = simulation.arrays[array].cells.len() as u32;
             simulation.seal_array(owner, array, stored_count, 0..cell_count);
