@@ -11,7 +11,7 @@ use crate::files::{load_json, save_json_with_checksum, write_atomically};
 use crate::{Build, Cluster, ClusterDirectory, Host, KeyKind, LOCAL_HOST_NAME, Layout};
 
 /// Copies the fixture, because git does not keep the owner-only mode that keys need.
-fn copy_fixture(name: &str) -> TempDir {
+pub(crate) fn copy_fixture(name: &str) -> TempDir {
     fn copy_tree(source: &Path, target: &Path) {
         if source.is_file() {
             return write_atomically(target, &std::fs::read(source).unwrap(), 0o600).unwrap();

@@ -3,6 +3,8 @@
 mod array;
 mod collection;
 mod domains;
+#[cfg(test)]
+pub(crate) mod fixtures;
 mod handover;
 mod lifecycle;
 mod report_cache;

@@ -351,3 +351,29 @@ fn check_layout_size(layout: &Layout) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::fixtures::{create_deployment, create_layout, create_status, create_voters};
+
+    /// Open bug: no upgrade changes a lost array, so no volume can be added to receive the readable sectors.
+    #[test]
+    #[should_panic(expected = "finish `ramvault upgrade` first")]
+    fn a_volume_can_be_added_beside_a_home_that_was_lost_during_an_upgrade() {
+        let (deployment, mut layout) = (create_deployment(13), create_layout());
+        let options =
+            VolumeOptions { members_per_enclave: Some(NonZeroUsize::MIN), ..VolumeOptions::default() };
+        let check_beside_lost_home = |layout: &Layout| {
+            let mut status = create_status(layout, &deployment.hosts, &[], &create_voters(layout));
+            status.arrays[1].state = crate::ArrayState::Lost;
+            check_deployment(layout, &status, &options, None)
+        };
+        assert!(check_beside_lost_home(&layout).is_ok());
+        for (index, array) in layout.arrays.iter_mut().enumerate() {
+            let upgraded_count = if index == 1 { 7 } else { 13 };
+            array.members[..upgraded_count].iter_mut().for_each(|member| member.certificate.release += 1);
+        }
+        check_beside_lost_home(&layout).unwrap();
+    }
+}

@@ -121,6 +121,14 @@ impl Cluster {
         }
     }
 
+    /// Returns a cluster for tests of the planners, which must send no request and use no file.
+    #[cfg(test)]
+    fn create_offline(deployment: Deployment, layout: &Layout) -> Self {
+        let directory = crate::format_tests::copy_fixture("release-0.3.0");
+        let hosts = HostSet::load(&ClusterDirectory::new(directory.path()), Some(layout.volume_id)).unwrap();
+        Self::new(HostSet { deployment, ..hosts }, Arc::new(layout.clone()))
+    }
+
     pub fn directory(&self) -> &ClusterDirectory {
         &self.hosts.directory
     }

@@ -66,9 +66,7 @@ impl Cluster {
             // One attempt can take longer than the timeout, while it waits for dead hosts.
             let (elapsed, status) = (start.elapsed(), self.get_status());
             status.check_releases()?;
-            let mut planned_status = status.clone();
-            let (answers, mut layout) =
-                (self.collect_slot_answers(&status, &mut reports)?, Layout::clone(&self.get_layout()));
+            let (answers, layout) = (self.collect_slot_answers(&status, &mut reports)?, self.get_layout());
             self.check_standby_hosts(&layout, &status)?;
             let mut plan = RecoveryPlan {
                 first_array,
@@ -77,7 +75,7 @@ impl Cluster {
                 silent_voter_hosts: list_silent_voter_hosts(&layout, &status),
                 reports: reports.clone(),
             };
-            let (mut refusals, mut timeout) = (Vec::new(), PLAN_TIMEOUT);
+            let (mut errors, mut timeout) = (BTreeMap::new(), PLAN_TIMEOUT);
             for index in array.map_or(arrays.clone(), |index| first_array + index..first_array + index + 1) {
                 if status.arrays[index].state <= ArrayState::Degraded {
                     continue;
@@ -86,23 +84,16 @@ impl Cluster {
                     .and_then(|recovery| {
                         check_dead_members(&recovery, &status.arrays[index], &answers)
                             .inspect_err(|_| timeout = PLAN_TIMEOUT + MAX_SESSION_SILENCE)?;
-                        plan.targets.extend(self.place_joiners(
-                            &mut layout,
-                            &mut planned_status,
-                            index,
-                            &plan.targets,
-                        )?);
                         plan.arrays.insert(index, recovery);
                         Ok(())
                     });
-                refusals.extend(
-                    result
-                        .err()
-                        .map(|error| format!("cannot recover array {}: {error:#}", index - first_array)),
-                );
+                errors.extend(result.err().map(|error| (index, error)));
             }
-            if refusals.is_empty() || elapsed >= timeout {
-                return Ok((plan, refusals));
+            errors.extend(self.place_all_joiners(&mut plan, Layout::clone(&layout), status));
+            if errors.is_empty() || elapsed >= timeout {
+                let format_refusal =
+                    |(index, error)| format!("cannot recover array {}: {error:#}", index - first_array);
+                return Ok((plan, errors.into_iter().map(format_refusal).collect()));
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -155,8 +146,33 @@ impl Cluster {
         }
     }
 
-    /// Gives other hosts as many of the array's slots without an enclave as fit, in `layout` and `status` too.
-    /// Each takes along the other members of its enclave.
+    /// Sets the targets of `plan`, and removes each array that would stay below a read quorum. Returns those, with why.
+    /// Every read quorum precedes any further slot, and that of the cache array comes first, because every call needs it.
+    fn place_all_joiners(
+        &self,
+        plan: &mut RecoveryPlan,
+        mut layout: Layout,
+        mut status: ClusterStatus,
+    ) -> BTreeMap<usize, anyhow::Error> {
+        let mut errors = BTreeMap::new();
+        for stops_at_quorum in [true, false] {
+            let mut indexes = Vec::from_iter(plan.arrays.keys().copied());
+            indexes.sort_by_key(|index| plan.arrays[index].role != ArrayRole::Cache);
+            for index in indexes {
+                match self.place_joiners(&mut layout, &mut status, index, &plan.targets, stops_at_quorum) {
+                    Ok(targets) => plan.targets.extend(targets),
+                    Err(error) => {
+                        plan.arrays.remove(&index);
+                        errors.insert(index, error);
+                    }
+                }
+            }
+        }
+        errors
+    }
+
+    /// Gives other hosts as many of the array's slots without an enclave as fit, in `layout` and `status` too, or with
+    /// `stops_at_quorum` only those that a read quorum needs. Each takes along the other members of its enclave.
     /// Fails if the array would stay below a read quorum, because the seal would then destroy shards for nothing.
     fn place_joiners(
         &self,
@@ -164,6 +180,7 @@ impl Cluster {
         status: &mut ClusterStatus,
         index: usize,
         targets: &BTreeMap<SlotId, String>,
+        stops_at_quorum: bool,
     ) -> Result<BTreeMap<SlotId, String>> {
         let is_available = |host: &str| is_reachable(status, host) && !is_drained(status, host);
         // An earlier array of the plan may have moved the slot's enclave.
@@ -173,10 +190,16 @@ impl Cluster {
         let ids =
             Vec::from_iter(status.arrays[index].members.iter().filter(lacks_host).map(SlotStatus::get_id));
         let (mut new_targets, mut errors) = (BTreeMap::new(), Vec::new());
+        let (mut unplaced_count, loss_tolerance) =
+            (ids.len(), layout.arrays[index].genesis.geometry.loss_tolerance());
         for id in ids {
+            if stops_at_quorum && unplaced_count <= loss_tolerance {
+                break;
+            }
             let (source, slots) = (layout.get_member(id).host.clone(), layout.expand_to_enclaves([id]));
             match self.place_enclaves(layout, status, &source, &slots, &[]) {
                 Ok(placed) => {
+                    unplaced_count -= 1;
                     for id in slots {
                         layout.get_member_mut(id).host = placed[0].host.clone();
                         status.arrays[id.array].slot_hosts.add_host(
@@ -191,7 +214,7 @@ impl Cluster {
             }
         }
         ensure!(
-            errors.len() <= layout.arrays[index].genesis.geometry.loss_tolerance(),
+            errors.len() <= loss_tolerance,
             "{} of its slots would have no enclave; start their hosts, or add hosts to hosts.toml: {:#}",
             errors.len(),
             errors[0]
@@ -356,4 +379,47 @@ fn compute_refill_percent(array: &ArrayStatus) -> u64 {
     let joiners = array.members.iter().filter(|member| member.holds_slot() && !member.is_voter());
     let percent = joiners.map(|member| (member.report.refill_progress * 100.0) as u64).min();
     if array.state <= ArrayState::Degraded { 100 } else { percent.unwrap_or(0) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::fixtures::{create_deployment, create_layout, create_status, create_voters};
+
+    /// Plans for all three arrays after six of 13 hosts have died. Returns the joiners of each recovered array.
+    fn count_joiners(enclave_limit: usize) -> Vec<Option<usize>> {
+        let (deployment, layout) =
+            (create_deployment(13), Layout { enclave_limit: Some(enclave_limit), ..create_layout() });
+        let dead_hosts = ["h0", "h1", "h2", "h3", "h4", "h5"];
+        let status = create_status(&layout, &deployment.hosts, &dead_hosts, &create_voters(&layout));
+        let create_recovery = |array: &ArrayStatus| ArrayRecovery {
+            role: array.role,
+            voter_count: 7,
+            dead_members: Vec::new(),
+        };
+        let mut plan = RecoveryPlan {
+            first_array: 0,
+            arrays: status.arrays.iter().map(create_recovery).enumerate().collect(),
+            targets: BTreeMap::new(),
+            silent_voter_hosts: BTreeSet::new(),
+            reports: LastReports::default(),
+        };
+        let errors =
+            Cluster::create_offline(deployment, &layout).place_all_joiners(&mut plan, layout, status);
+        let count_targets = |index| {
+            assert_eq!(plan.arrays.contains_key(&index), !errors.contains_key(&index));
+            plan.arrays
+                .contains_key(&index)
+                .then(|| plan.targets.keys().filter(|id| id.array == index).count())
+        };
+        (0..3).map(count_targets).collect()
+    }
+
+    #[test]
+    fn every_array_gets_a_read_quorum_before_any_gets_more_and_the_cache_array_comes_first() {
+        // Each of the seven hosts has three enclaves, and each array needs three joiners.
+        assert_eq!(count_joiners(6), [Some(6), Some(6), Some(6)]);
+        assert_eq!(count_joiners(5), [Some(5), Some(3), Some(6)]);
+        assert_eq!(count_joiners(4), [Some(3), None, Some(3)]);
+    }
 }

@@ -354,3 +354,31 @@ impl JoinerMonitor {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::fixtures::{create_deployment, create_layout, create_status, create_voters};
+
+    /// Open bug: the host then ends a joiner that the refill after `recover` needs.
+    #[test]
+    #[should_panic(expected = "a joiner of the recovering array is replaced")]
+    fn no_member_of_an_array_without_a_read_quorum_is_replaced() {
+        let (deployment, layout) = (create_deployment(13), create_layout());
+        let mut slots = create_voters(&layout);
+        for joiner in &mut slots[..5] {
+            (joiner.report.state, joiner.report.refill_progress) = (MemberState::Refilling, 0.5);
+        }
+        let status = create_status(&layout, &deployment.hosts, &[], &slots);
+        assert_eq!(status.arrays[0].count_voters(), 8);
+        let cluster = Cluster::create_offline(deployment, &layout);
+        let pending = layout.iter_members().map(|(id, _)| id).collect();
+        let selected = select_enclaves(&layout, &status, &pending, |member| {
+            cluster.plan_join_margin(&layout, &status, member, None).is_ok()
+        });
+        assert!(
+            selected.iter().flatten().all(|id| id.array != 0),
+            "a joiner of the recovering array is replaced"
+        );
+    }
+}

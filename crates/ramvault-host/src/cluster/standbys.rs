@@ -513,3 +513,35 @@ fn describe_standby_host(
     }
     candidate
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::fixtures::{create_deployment, create_layout, create_status, create_voters};
+
+    /// Follows the runbook for `h0`, whose slots `move --dead` has given to `h13`. Returns the next command's check.
+    fn check_hosts_after_removal(dead_hosts: &[&str]) -> Result<()> {
+        let (mut deployment, mut base) = (create_deployment(14), create_layout());
+        for array in &mut base.arrays {
+            let member = &mut array.members[0];
+            let address = SocketAddr::new(member.address.ip(), member.address.port() + 10);
+            member.host = "h13".to_owned();
+            member.address.set_ip([127, 0, 1, 13].into());
+            array.standbys = vec![StandbyLayout { host: "h0".to_owned(), address, is_domain_local: false }];
+        }
+        let status = create_status(&base, &deployment.hosts, dead_hosts, &create_voters(&base));
+        let cluster = Cluster::create_offline(deployment.clone(), &base);
+        let (layout, _) = cluster.plan_standbys(&base, &status, base.standby_policy, Some("h0"));
+        deployment.hosts.remove(0);
+        let status = create_status(&layout, &deployment.hosts, dead_hosts, &create_voters(&layout));
+        Cluster::create_offline(deployment, &layout).check_standby_hosts(&layout, &status)
+    }
+
+    /// Open bug: the removed host keeps its standbys while any member is missing, so each further command is refused.
+    #[test]
+    #[should_panic(expected = "may run on a standby of host h0")]
+    fn a_dead_host_can_be_removed_while_a_second_one_is_dead() {
+        assert!(check_hosts_after_removal(&["h0"]).is_ok());
+        check_hosts_after_removal(&["h0", "h1"]).unwrap();
+    }
+}

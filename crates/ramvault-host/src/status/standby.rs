@@ -133,3 +133,26 @@ impl ClusterStatus {
         members
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::fixtures::{create_deployment, create_layout, create_status, create_voters};
+
+    /// Open bug: `is_free` considers only the occupants of one array, but a standby serves one slot of its group.
+    #[test]
+    #[should_panic(expected = "the occupied standby is reported as free")]
+    fn a_standby_that_another_array_occupies_is_not_free() {
+        let (deployment, mut layout) = (create_deployment(14), create_layout());
+        let (host, address) = ("h13".to_owned(), ([127, 0, 1, 13], 7401).into());
+        layout.set_standbys(
+            &[0, 1],
+            vec![StandbyLayout { host: host.clone(), address, is_domain_local: false }],
+        );
+        let mut slots = create_voters(&layout);
+        (slots[0].host, slots[0].address) = (host, address);
+        let status = create_status(&layout, &deployment.hosts, &[], &slots);
+        assert_eq!(status.arrays[0].count_occupied_standbys(), 1);
+        assert_eq!(status.arrays[1].count_free_standbys(), 0, "the occupied standby is reported as free");
+    }
+}

@@ -254,6 +254,23 @@ mod tests {
         assert_eq!([0, 1, 2].map(get_limit), [24, 24, 96]);
     }
 
+    /// Open bug: the budget ignores the round trip, and each range takes two of them.
+    #[test]
+    #[should_panic(expected = "the budget limits the refill")]
+    fn the_budget_of_a_shared_enclave_permits_100_mb_per_second_at_a_round_trip_of_20_ms() {
+        const ROUND_TRIP_SECONDS: f64 = 0.02;
+        let array_count = RepairPolicy::SHARED.max_array_count;
+        let range_count =
+            array_count * RepairShare::default().get_range_limit(ArrayRole::Home, array_count, 2) as usize;
+        let cell_bytes = ramvault_protocol::CellLayout::get_cell_bytes(ramvault::Geometry::STANDARD);
+        let open_bytes = range_count * ramvault_protocol::message::MAX_FETCH_SECTORS * cell_bytes;
+        let megabytes_per_second = open_bytes as f64 / (2.0 * ROUND_TRIP_SECONDS) / 1e6;
+        assert!(
+            megabytes_per_second >= 100.0,
+            "the budget limits the refill to {megabytes_per_second:.0} MB/s"
+        );
+    }
+
     #[test]
     fn one_joiner_requests_the_ranges_of_its_array() {
         let joiners = [(0, 4, 0, false), (0, 5, 0, false), (1, 4, 0, false), (2, 4, 0, false)];

@@ -1,3 +1,4 @@
+mod assignments;
 mod sites;
 
 use std::io::{BufRead, BufReader, Write};

@@ -1,0 +1,50 @@
+//! What a host assigns to a new member.
+
+use ramvault_enclave::control::Assignment;
+
+use super::*;
+use crate::status::fixtures::create_layout;
+use crate::{ArrayLayout, ArrayRole};
+
+/// Returns the assignment of slot 0 of `array`, in an enclave whose primary address is 127.0.0.1:1.
+fn get_assignment(kind: EnclaveKind, array: &ArrayLayout, is_successor: bool) -> Box<Assignment> {
+    let fixture = Fixture::new(kind);
+    let member = fixture.enclave.create_member(ID, is_successor);
+    fixture.enclave.state.lock().members.get_mut(&member.index).unwrap().key = Some(NodeKey([7; 32]));
+    member.set_array(&Arc::new(array.clone()), None, None);
+    let line = BufReader::new(&fixture.socket).lines().nth(1).unwrap().unwrap();
+    assert!(!fixture.was_killed());
+    match serde_json::from_str(&line).unwrap() {
+        Request::ForBootMember(MemberRequest::Assign(assignment))
+        | Request::ForMember { request: MemberRequest::Assign(assignment), .. } => assignment,
+        request => panic!("expected an assignment, got {request:?}"),
+    }
+}
+
+/// Open bug: it dials the advertised address, which a NAT gateway may not route back, so `upgrade` never finishes.
+#[test]
+#[should_panic(expected = "a shared successor lacks the listen address")]
+fn a_successor_gets_the_listen_address_of_its_incumbent() {
+    let layout = create_layout();
+    let has_listen_address = |kind| {
+        serde_json::to_string(&get_assignment(kind, &layout.arrays[0], true))
+            .unwrap()
+            .contains("127.0.0.1:1\"")
+    };
+    assert!(has_listen_address(EnclaveKind::Dedicated(ID)));
+    assert!(has_listen_address(EnclaveKind::Shared), "a shared successor lacks the listen address");
+}
+
+/// Open bug: journal/bugs/spare-limit-paused-the-cache-array.md.
+#[test]
+#[should_panic(expected = "the cache member can pause every write")]
+fn a_cache_member_of_an_older_volume_gets_no_reduced_spare_limit() {
+    let mut layout = create_layout();
+    layout.arrays.iter_mut().for_each(|array| array.member_config.spare_limit = Some(4));
+    let get_spare_limit = |role| {
+        let array = layout.arrays.iter().find(|array| array.role == role).unwrap();
+        get_assignment(EnclaveKind::Shared, array, false).member_config.spare_limit
+    };
+    assert_eq!(get_spare_limit(ArrayRole::Home), Some(4));
+    assert_eq!(get_spare_limit(ArrayRole::Cache), None, "the cache member can pause every write");
+}
