@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use ramvault_enclave::CgroupCharge;
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::locks::{LockListing, compute_directory_tag};
 pub(crate) use self::locks::{LockedAmounts, ReservationLocks, compute_volume_tag};
-pub(crate) use self::saved::SavedReservation;
+pub(crate) use self::saved::{SavedReservation, describe_reservation_files};
 use crate::ClusterDirectory;
 use crate::system::{get_anonymous_bytes, get_data_bytes};
 
@@ -34,6 +34,8 @@ pub(crate) struct Reservation {
     /// `None` if no daemon has named it.
     pub volume_tag: Option<u64>,
     pub charge: CgroupCharge,
+    /// The file of a [`saved`] reservation.
+    pub path: Option<PathBuf>,
 }
 
 /// Something that a reboot of the machine would end.
@@ -168,7 +170,7 @@ pub(crate) fn survey_reservations(
             let pid = fields.next().and_then(|pid| daemon_pids.get(&pid.parse().ok()?).copied());
             covered_hashes.extend(fields.next().map(str::to_owned));
             let volume_tag = Some(compute_volume_tag(&volume));
-            reservations.push(Reservation { volume_tag, charge: create_charge(pid, bytes) });
+            reservations.push(Reservation { volume_tag, charge: create_charge(pid, bytes), path: None });
         }
         let uncovered = processes.iter().filter(|process| {
             !own_pids.contains(&process.pid)
@@ -179,7 +181,11 @@ pub(crate) fn survey_reservations(
                 directory_volumes.get(&compute_directory_tag(network_id, directory_hash.as_ref()?));
             let volume_tag =
                 volume_tags.filter(|tags| tags.len() == 1).and_then(|tags| tags.first().copied());
-            Some(Reservation { volume_tag, charge: create_charge(Some(pid), estimate_unused_bytes(pid)?) })
+            Some(Reservation {
+                volume_tag,
+                charge: create_charge(Some(pid), estimate_unused_bytes(pid)?),
+                path: None,
+            })
         }));
     }
     if does_meminfo_describe_machine() {
@@ -192,10 +198,14 @@ pub(crate) fn survey_reservations(
 /// Adds the whole plan of each volume that has none of `reservations`, and so no process.
 fn add_saved_reservations(reservations: &mut Vec<Reservation>) {
     let running_tags = BTreeSet::from_iter(reservations.iter().map(|other| other.volume_tag));
-    for SavedReservation { volume, bytes, .. } in SavedReservation::list_all() {
+    for (path, SavedReservation { volume, bytes, .. }) in SavedReservation::list_all() {
         let volume_tag = Some(compute_volume_tag(&volume));
         if !running_tags.contains(&volume_tag) {
-            reservations.push(Reservation { volume_tag, charge: create_charge(None, bytes) });
+            reservations.push(Reservation {
+                volume_tag,
+                charge: create_charge(None, bytes),
+                path: Some(path),
+            });
         }
     }
 }
@@ -205,6 +215,10 @@ fn add_hidden_reservations(reservations: &mut Vec<Reservation>, locked_amounts: 
     for (&tag, &locked_bytes) in &locked_amounts.volume_bytes {
         let visible = reservations.iter().filter(|other| other.volume_tag == Some(tag));
         let bytes = visible.map(|other| other.charge.bytes).fold(locked_bytes, u64::saturating_sub);
-        reservations.push(Reservation { volume_tag: Some(tag), charge: create_charge(None, bytes) });
+        reservations.push(Reservation {
+            volume_tag: Some(tag),
+            charge: create_charge(None, bytes),
+            path: None,
+        });
     }
 }

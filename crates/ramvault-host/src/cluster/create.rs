@@ -23,6 +23,7 @@ use crate::control::{HostClient, HostReport, InitialMember, InitialMemberEnclave
 use crate::files::remove_path;
 use crate::machines::check_machines;
 use crate::placement::{ArrayShape, GroupingPolicy, PlacementError, VolumePlan, plan_volume};
+use crate::reservations::describe_reservation_files;
 use crate::{
     ArrayLayout, ArrayRole, Build, ClusterDirectory, HostConfig, HostStatus, KeyKind, Layout, MemberLayout,
     SlotStatus, StandbyPolicy,
@@ -329,11 +330,20 @@ impl HostSet {
         let get_report =
             |client: &HostClient| client.send_request(Request::GetStatus { known_generation: 0 });
         let reports: Vec<HostReport> = self.run_on_hosts(|_| true, get_report)?;
+        let reservation_note = self.deployment.hosts.iter().zip(&reports).find_map(|(host, report)| {
+            let note = describe_reservation_files(&report.reservation_files)?;
+            Some(format!("on host {}, {note}", host.name))
+        });
         let hosts = self.deployment.hosts.iter().zip(reports);
         let hosts = Vec::from_iter(hosts.map(|(host, report)| HostStatus::new(host, &Ok(report))));
         check_host_releases(&hosts, "create")?;
         check_machines(&hosts)?;
-        fit_volume(&Vec::from_iter(hosts.iter().map(|host| host.available_memory_bytes)))
+        fit_volume(&Vec::from_iter(hosts.iter().map(|host| host.available_memory_bytes))).map_err(|error| {
+            match reservation_note {
+                Some(note) => anyhow!("{error:#}; {note}"),
+                None => error,
+            }
+        })
     }
 
     pub(super) fn create_credential(

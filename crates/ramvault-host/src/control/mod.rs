@@ -216,6 +216,9 @@ pub(crate) struct HostReport {
     pub pid: u32,
     pub available_memory_bytes: u64,
     pub memory_capacity_bytes: Option<u64>,
+    /// Some of the files by which volumes without a process have lowered both amounts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reservation_files: Vec<String>,
     pub cpu_seconds: f64,
     #[serde(default)]
     pub is_drained: bool,

@@ -34,33 +34,99 @@ fn get_directory() -> PathBuf {
 }
 
 impl SavedReservation {
-    /// Removes the file if `bytes` is 0.
-    pub fn save(&self) -> Result<()> {
-        let path = get_directory().join(format!("{FILE_PREFIX}{}.json", compute_path_hash(&self.state_path)));
+    /// Removes the file if `bytes` is 0. `is_listed` tells whether `hosts.toml` has a host of that name.
+    pub fn save(&self, is_listed: impl Fn(&str) -> bool) -> Result<()> {
+        self.save_in(&get_directory(), is_listed)
+    }
+
+    fn save_in(&self, directory: &Path, is_listed: impl Fn(&str) -> bool) -> Result<()> {
+        let path = directory.join(format!("{FILE_PREFIX}{}.json", compute_path_hash(&self.state_path)));
         match self.bytes {
             0 if !path.exists() => Ok(()),
             0 => remove_path(&path),
             _ => save_json(&path, self, 0o644),
-        }
+        }?;
+        let mut others = iter_files(directory).filter(|(other_path, _)| *other_path != path);
+        others.try_for_each(|(other_path, other)| match self.is_superseding(&other, &is_listed) {
+            true => remove_path(&other_path),
+            false => Ok(()),
+        })
     }
 
-    /// Returns those of the hosts that could start on this machine.
-    pub(super) fn list_all() -> Vec<Self> {
-        let entries = std::fs::read_dir(get_directory()).into_iter().flatten().flatten();
-        let entries = entries.filter(|entry| {
-            entry.file_name().as_encoded_bytes().starts_with(FILE_PREFIX.as_bytes())
-                && entry
-                    .metadata()
-                    .is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_FILE_BYTES)
-        });
-        let reservations = entries.filter_map(|entry| load_json::<Self>(&entry.path()).ok());
-        reservations
-            .filter(|saved| may_exist(&saved.state_path) && UdpSocket::bind((saved.ip, 0)).is_ok())
+    /// Returns whether no daemon will update `other`. It is this host's under another spelling of the cluster
+    /// directory, or that of a host of the same directory which `hosts.toml` no longer lists.
+    fn is_superseding(&self, other: &Self, is_listed: impl Fn(&str) -> bool) -> bool {
+        let (Some(own_path), Some(other_path)) = (self.resolve_host_path(), other.resolve_host_path()) else {
+            return false;
+        };
+        let is_unlisted = other_path.file_name().is_some_and(|name| !is_listed(&name.to_string_lossy()));
+        own_path == other_path || (own_path.parent() == other_path.parent() && is_unlisted)
+    }
+
+    /// Leaves the host's name as it is, because its directory may be a link.
+    fn resolve_host_path(&self) -> Option<PathBuf> {
+        let host_path = self.state_path.parent()?;
+        Some(host_path.parent()?.canonicalize().ok()?.join(host_path.file_name()?))
+    }
+
+    /// Returns those of the hosts that could start on this machine, each with its file.
+    pub(super) fn list_all() -> Vec<(PathBuf, Self)> {
+        iter_files(&get_directory())
+            .filter(|(_, saved)| may_exist(&saved.state_path) && UdpSocket::bind((saved.ip, 0)).is_ok())
             .collect()
     }
+}
+
+/// Returns the part of a refusal that names `paths`, unless there is none.
+pub(crate) fn describe_reservation_files(paths: &[String]) -> Option<String> {
+    let advice = "delete a file only if its deployment will not start again";
+    (!paths.is_empty())
+        .then(|| format!("stopped deployments reserve memory by {}; {advice}", paths.join(", ")))
+}
+
+fn iter_files(directory: &Path) -> impl Iterator<Item = (PathBuf, SavedReservation)> {
+    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    let entries = entries.filter(|entry| {
+        entry.file_name().as_encoded_bytes().starts_with(FILE_PREFIX.as_bytes())
+            && entry.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_FILE_BYTES)
+    });
+    entries.filter_map(|entry| Some((entry.path(), load_json(&entry.path()).ok()?)))
 }
 
 /// Another user's directory is unreadable.
 fn may_exist(path: &Path) -> bool {
     !path.metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_save_removes_the_files_of_another_spelling_and_of_an_unlisted_host() {
+        let root = tempfile::tempdir().unwrap();
+        for name in ["cluster/hosts", "other/hosts"] {
+            std::fs::create_dir_all(root.path().join(name)).unwrap();
+        }
+        std::os::unix::fs::symlink("cluster", root.path().join("link")).unwrap();
+        let save_reservation = |host_path: &str, bytes, listed_names: &[&str]| {
+            let state_path = root.path().join(host_path).join("state.json");
+            let saved = SavedReservation {
+                volume: host_path.to_owned(),
+                bytes,
+                state_path,
+                ip: [10, 0, 0, 1].into(),
+            };
+            saved.save_in(root.path(), |name| listed_names.contains(&name)).unwrap();
+        };
+        for host_path in ["link/hosts/a", "link/hosts/renamed", "cluster/hosts/b", "other/hosts/c"] {
+            save_reservation(host_path, 1, &["a", "b", "c", "renamed"]);
+        }
+        assert_eq!(iter_files(root.path()).count(), 4);
+
+        save_reservation("cluster/hosts/a", 0, &["a", "b"]);
+        let mut volumes = Vec::from_iter(iter_files(root.path()).map(|(_, saved)| saved.volume));
+        volumes.sort();
+        assert_eq!(volumes, ["cluster/hosts/b", "other/hosts/c"]);
+    }
 }

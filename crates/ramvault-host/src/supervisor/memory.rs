@@ -16,6 +16,7 @@ use crate::system::{get_anonymous_bytes, subtract_host_reserve};
 
 /// The id of the volume, and that of the claim under which it was created.
 const MAX_OWN_VOLUME_COUNT: usize = 2;
+const MAX_REPORTED_FILE_COUNT: usize = 4;
 
 /// The last survey of the machine.
 #[derive(Default)]
@@ -27,11 +28,15 @@ pub(super) struct MemorySurvey {
 }
 
 impl MemorySurvey {
-    /// Returns the available memory that no other volume has reserved, and how much their reservations have taken.
-    fn measure_unreserved_bytes(&self) -> (u64, u64) {
+    fn iter_foreign_reservations(&self) -> impl Iterator<Item = &Reservation> {
         let is_foreign =
             |other: &&Reservation| other.volume_tag.is_none_or(|tag| !self.own_volumes.contains(&tag));
-        let charges = Vec::from_iter(self.reservations.iter().filter(is_foreign).map(|other| &other.charge));
+        self.reservations.iter().filter(is_foreign)
+    }
+
+    /// Returns the available memory that no other volume has reserved, and how much their reservations have taken.
+    fn measure_unreserved_bytes(&self) -> (u64, u64) {
+        let charges = Vec::from_iter(self.iter_foreign_reservations().map(|other| &other.charge));
         let (available_bytes, unreserved_bytes) = read_uncharged_bytes(&charges).unwrap_or_default();
         (unreserved_bytes, available_bytes - unreserved_bytes)
     }
@@ -105,6 +110,13 @@ impl Supervisor {
     pub(crate) fn measure_memory_capacity(&self) -> (u64, u64) {
         let plans = self.shared.table.lock().list_memory_plans();
         measure_capacity(&plans, &self.memory_survey.read())
+    }
+
+    /// Returns some of the files by which volumes without a process reserve memory.
+    pub(crate) fn list_reservation_files(&self) -> Vec<String> {
+        let survey = self.memory_survey.read();
+        let paths = survey.iter_foreign_reservations().filter_map(|other| other.path.as_ref());
+        paths.take(MAX_REPORTED_FILE_COUNT).map(|path| path.display().to_string()).collect()
     }
 
     pub(crate) fn get_reservation_locks(&self) -> &ReservationLocks {

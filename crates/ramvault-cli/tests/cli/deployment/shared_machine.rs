@@ -177,6 +177,13 @@ fn a_second_volume_leaves_room_for_one_that_has_no_process_after_a_reboot() {
 }
 
 #[test]
+fn a_refusal_names_the_file_of_a_saved_reservation() {
+    let steps = [LIMIT_MACHINE, CREATE_FIRST_AND_REBOOT, CREATE_SECOND];
+    let Some(output) = run_steps(&steps, &SPARE_VOLUME) else { return };
+    assert!(String::from_utf8_lossy(&output.stderr).contains("/dev/shm/ramvault-reservation-"), "{output:?}");
+}
+
+#[test]
 fn a_volume_whose_directory_is_deleted_reserves_nothing() {
     let steps = [LIMIT_MACHINE, CREATE_FIRST_AND_REBOOT, "rm -r /run/first", CREATE_SECOND];
     run_steps(&steps, &SPARE_VOLUME).map(assert_success);

@@ -101,6 +101,7 @@ impl OwnHost for Service {
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
             available_memory_bytes: get_available_memory().saturating_sub(reserved_bytes),
             memory_capacity_bytes: Some(capacity_bytes),
+            reservation_files: self.supervisor.list_reservation_files(),
             cpu_seconds: self.supervisor.get_cpu_seconds(),
             layout_generation: layout.as_ref().map(|layout| layout.generation),
             blocked_standbys: layout

@@ -14,7 +14,9 @@ use ramvault_protocol::{ArrayId, Lease, VolumeId};
 
 use super::Service;
 use crate::Layout;
-use crate::reservations::{LockedAmounts, Occupant, SavedReservation, create_reservation_name};
+use crate::reservations::{
+    LockedAmounts, Occupant, SavedReservation, create_reservation_name, describe_reservation_files,
+};
 use crate::supervisor::SocketNames;
 use crate::system::subtract_host_reserve;
 
@@ -118,7 +120,8 @@ impl Service {
         };
         drop(state);
         if saved.as_ref().is_none_or(|(time, last)| *last != reservation || time.elapsed() >= SAVE_INTERVAL) {
-            if let Err(error) = reservation.save() {
+            let deployment = self.load_deployment();
+            if let Err(error) = reservation.save(|name| deployment.get_host(name).is_ok()) {
                 tracing::warn!(error = format!("{error:#}"), "the reserved memory will not outlast a reboot");
             }
             *saved = Some((Instant::now(), reservation));
@@ -204,10 +207,12 @@ impl Service {
         ensure!(
             reserved_bytes == 0 || bytes <= usable_bytes,
             "the plan does not fit in memory: it needs {} MiB, and {} MiB are left beside the {} MiB that other \
-             volumes have reserved; run the command again to plan for that",
+             volumes have reserved; run the command again to plan for that{}",
             bytes >> 20,
             usable_bytes >> 20,
-            reserved_bytes >> 20
+            reserved_bytes >> 20,
+            describe_reservation_files(&self.supervisor.list_reservation_files())
+                .map_or(String::new(), |note| format!("; {note}"))
         );
         Ok(())
     }
