@@ -36,4 +36,4 @@ That can retire an idle host by mistake, which `status` shows and `readmit-host`
 ## After `down`
 
 A model tester found that the power-cut runbook put members on retired hosts, because `down` deleted the layout. It now keeps their names in `keys/retired-hosts.json`, from which `create` starts. `a_host_stays_retired_for_the_next_volume` is the test.
-The inference also takes an earlier release's `upgrade` for a move, since both set `abandoned_join_segment`.
+The inference also takes an earlier release's `upgrade` for a move, since both set `abandoned_join_segment`. That [stays open](bugs/earlier-upgrade-retires-a-spare-host.md).

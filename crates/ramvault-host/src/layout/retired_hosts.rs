@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 
-use super::{ArrayLayout, Layout};
+use super::{ArrayLayout, Layout, MemberLayout};
 use crate::HostConfig;
 
 impl Layout {
@@ -18,7 +18,10 @@ impl Layout {
         if let Some(names) = &self.retired_hosts {
             return names.clone();
         }
-        if self.iter_members().all(|(_, member)| member.abandoned_join_segment.is_none()) {
+        // A move of a slot that stays on its standby abandons no member, and sets only `prefill`.
+        let has_moved =
+            |member: &MemberLayout| member.abandoned_join_segment.is_some() || member.prefill.is_some();
+        if !self.iter_members().any(|(_, member)| has_moved(member)) {
             return BTreeSet::new();
         }
         let mut names = match self.host_keys.is_empty() {
@@ -55,6 +58,8 @@ impl Layout {
 
 #[cfg(test)]
 mod tests {
+    use ramvault_protocol::PrefillKind;
+
     use super::*;
     use crate::layout::create_volume_generations;
     use crate::{Deployment, StandbyLayout};
@@ -79,16 +84,46 @@ mod tests {
         }
     }
 
+    /// Returns the retired hosts after an earlier release has applied `change` to a member, beside the host `empty`.
+    fn infer_retired_hosts(change: impl FnOnce(&mut MemberLayout)) -> Vec<String> {
+        let mut layout = create_unchanged_layout();
+        let key = crate::control::PublicKey::from_secret(&ramvault_channel::ControlKey::generate());
+        layout.host_keys.insert("empty".to_owned(), key);
+        change(&mut layout.arrays[0].members[0]);
+        Vec::from_iter(layout.list_retired_hosts([]))
+    }
+
+    fn create_unchanged_layout() -> Layout {
+        let [mut layout, ..] = create_volume_generations();
+        let members = layout.arrays.iter_mut().flat_map(|array| &mut array.members);
+        members.for_each(|member| (member.abandoned_join_segment, member.prefill) = (None, None));
+        layout
+    }
+
+    #[test]
+    fn a_dead_host_whose_slots_stayed_on_their_standbys_counts_as_retired() {
+        assert_eq!(infer_retired_hosts(|member| member.prefill = Some(PrefillKind::Successor)), ["empty"]);
+    }
+
+    /// Open bug: journal/bugs/earlier-upgrade-retires-a-spare-host.md.
+    #[test]
+    #[should_panic(expected = "a spare host counts as retired")]
+    fn an_upgrade_of_an_earlier_release_retires_no_spare_host() {
+        let names = infer_retired_hosts(|member| {
+            member.certificate.release += 1;
+            (member.abandoned_join_segment, member.prefill) = (Some(0), Some(PrefillKind::Successor));
+        });
+        assert!(names.is_empty(), "a spare host counts as retired");
+    }
+
     #[test]
     fn an_empty_host_counts_as_retired_after_a_move_of_an_earlier_release() {
-        let [mut layout, ..] = create_volume_generations();
+        let mut layout = create_unchanged_layout();
         let address = "127.0.0.1:1".parse().unwrap();
         let template = Deployment::new_local(address, address).hosts.remove(0);
         let hosts = [&layout.arrays[0].members[0].host, "emptied", "added"]
             .map(|name| HostConfig { name: name.to_owned(), ..template.clone() });
         let list_names = |layout: &Layout| Vec::from_iter(layout.list_retired_hosts(&hosts));
-        let members = layout.arrays.iter_mut().flat_map(|array| &mut array.members);
-        members.for_each(|member| member.abandoned_join_segment = None);
         assert!(list_names(&layout).is_empty());
 
         layout.arrays[0].members[0].abandoned_join_segment = Some(0);
