@@ -1,9 +1,10 @@
 //! Commands that run at once, from one cluster directory or from copies.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use crate::support::deployment::TestDeployment;
+use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::updates::UpdateLoad;
 use crate::support::{TestCluster, assert_refusal, assert_success, create_command, run_together, wait_until};
 use ramvault_host::Cluster;
@@ -157,8 +158,9 @@ fn a_minority_of_hosts_cannot_change_the_layout() {
     assert_success(move_slots(&cluster));
 }
 
-#[test]
-fn a_host_with_restored_files_does_not_vote_beside_hosts_that_missed_its_vote() {
+/// Decides a generation that h3 and h4 miss, and then restores the earlier files of h2 and of the operator. No daemon
+/// runs afterwards.
+fn restore_files_after_vote() -> (TestCluster, Vec<TestHost>) {
     let (cluster, mut hosts) = TestDeployment::start(&["a", "b", "c", "d", "e"], "").create_volume(&[
         "--arrays=1",
         "--sectors=64",
@@ -177,6 +179,29 @@ fn a_host_with_restored_files_does_not_vote_beside_hosts_that_missed_its_vote() 
     assert_success(cluster.run(&["assign-standbys", "--grace-seconds=40"]));
     hosts[..3].iter_mut().for_each(|host| host.kill_daemon());
     backup.iter().for_each(|(path, content)| std::fs::write(path, content).unwrap());
+    (cluster, hosts)
+}
+
+/// Open bug: journal/bugs/rolled-back-disk-decides-two-layouts.md.
+#[test]
+#[should_panic(expected = "one generation has two layouts")]
+fn a_host_with_a_rolled_back_disk_does_not_vote_beside_hosts_that_missed_its_vote() {
+    let (cluster, mut hosts) = restore_files_after_vote();
+    // A snapshot restores the inode and its change time too, so the stamp matches.
+    let host_path = hosts[2].directory().get_host_path("h2");
+    let metadata = host_path.join("votes.json").metadata().unwrap();
+    let stamp = serde_json::json!({
+        "format_version": 1, "inode": metadata.ino(), "change_time": [metadata.ctime(), metadata.ctime_nsec()],
+    });
+    std::fs::write(host_path.join("votes-stamp.json"), stamp.to_string()).unwrap();
+    hosts[2..].iter_mut().for_each(|host| host.start());
+    let output = cluster.run(&["assign-standbys", "--grace-seconds=50"]);
+    assert!(!output.status.success(), "one generation has two layouts");
+}
+
+#[test]
+fn a_host_with_restored_files_does_not_vote_beside_hosts_that_missed_its_vote() {
+    let (cluster, mut hosts) = restore_files_after_vote();
     hosts[2..].iter_mut().for_each(|host| host.start());
     assert_refusal(cluster.run(&["assign-standbys", "--grace-seconds=50"]), "has not recovered its votes");
 
