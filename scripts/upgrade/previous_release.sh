@@ -254,6 +254,7 @@ check_frozen_domain_keeps_its_standby_count() {
   initial_count=$(query_status "$filter | select(. > 0)")
   kill_host h1
   "$new" move --from h1 --dead --to h2 --to h3 --timeout-seconds "$TIMEOUT_SECONDS"
+  expect_refusal 'host h1 has not confirmed' "$new" move --from h4 --to h14 --margin 0
   "$new" assign-standbys --standbys 6
   query_status "$filter <= $initial_count" >/dev/null || fail_check "h14 has more than $initial_count standbys of array 0"
   start_host "$new" h1

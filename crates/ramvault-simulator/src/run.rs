@@ -264,6 +264,8 @@ fn count_member_paths(cluster: &Cluster, coverage: &mut Coverage) {
         let is_upgraded = cluster.get_config().initial_release > FIRST_RELEASE
             && oracle.get_record().format == RecordFormat::V6;
         coverage.add("format_upgrades", is_upgraded.into());
+        let is_writer = |&&key: &&_| cluster.get_slot(NodeId::from_key(key)).is_none();
+        coverage.add("version_5_writers", oracle.version_5_keys.iter().filter(is_writer).count() as u64);
         coverage.add("committed_entries", cluster.get_commit(array).0);
         coverage.add("min_release_raises", (cluster.get_record(array).min_release > FIRST_RELEASE).into());
         coverage.add("replaced_member_answers", cluster.get_oracle(array).get_replaced_answer_count());

@@ -524,12 +524,25 @@ fn the_scan_oracle_expects_a_rewritten_unwritten_sector_to_stay_unwritten() {
     ramvault_simulator::run_seed(4_101_911_014, Default::default());
 }
 
-/// Each failed with a signer of protocol version 5 in record format 6. `majority_seal::old_signers` has those schedules.
+/// The first three failed with a signer of protocol version 5 in record format 6, and `majority_seal::old_signers` has
+/// those schedules. In the others, an upgrade and a majority seal follow such a signer.
 #[test]
 fn seeds_with_a_version_5_signer_keep_every_invariant() {
-    for seed in [4_102_013_862, 4_102_704_458, 27_010_160_030] {
-        // A violation panics.
-        ramvault_simulator::run_seed(seed, Default::default());
+    let cases: [(u64, &[&str]); 5] = [
+        (4_102_013_862, &["recovered_runs"]),
+        (4_102_704_458, &[]),
+        (27_010_160_030, &["recovered_runs"]),
+        (4_102_005_884, &["format_upgrades", "home_majority_seals", "recovered_runs"]),
+        (4_103_006_051, &["format_upgrades", "cache_majority_seals", "recovered_runs"]),
+    ];
+    for (seed, paths) in cases {
+        let coverage = ramvault_simulator::run_seed(seed, Default::default());
+        for path in paths.iter().chain(&["version_5_writers"]) {
+            assert!(
+                coverage.iter().any(|(name, count)| name == *path && count > 0),
+                "seed {seed} has no {path}"
+            );
+        }
     }
 }
 

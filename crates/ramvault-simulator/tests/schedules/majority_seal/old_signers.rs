@@ -152,3 +152,34 @@ fn a_pending_min_release_ends_with_a_new_line_without_a_header() {
     script.run_for(SETTLING_TIME);
     assert_eq!((script.get_record(0).format, script.get_record(0).segment), (RecordFormat::V5, segment));
 }
+
+/// No enclave sees the signer, so each passes the request on. The signer returns with a write that it began before.
+#[test]
+fn min_release_beside_a_cut_off_old_signer_loses_no_acknowledged_write() {
+    for (is_cache_array, loss_count) in [(false, 0), (true, 0), (true, 6)] {
+        let mut script = Script::start_with(|config| {
+            config.initial_release = FIRST_RELEASE + 1;
+            if is_cache_array {
+                config.geometry = Geometry::new(7, 6, 32).unwrap();
+            }
+        });
+        let (writer, initial_members) = (attach_old_writer(&mut script), script.initial_members.clone());
+        script.write(writer, SECTOR, V2);
+        script.wait_until_at_rest();
+        let outage = script.isolate(&[writer]);
+        initial_members.iter().for_each(|&member| script.set_owner_connected(member, false));
+        let token = script.begin_write(writer, SECTOR, V3);
+        script.request_min_release(initial_members[0], FIRST_RELEASE + 1);
+        script.wait_until("the format rises", |cluster| cluster.get_record(0).format == RecordFormat::V6);
+
+        script.remove_rule(outage);
+        initial_members.iter().for_each(|&member| script.set_owner_connected(member, true));
+        script.run_for(SETTLING_TIME);
+        assert!(!is_acknowledged(&script, writer, token) && !script.is_committed(writer, token));
+        restart_members(&mut script, 0..loss_count);
+        match loss_count {
+            0 => script.resume_service(Written(V2)),
+            _ => check_recovery(script, Written(V2)),
+        }
+    }
+}
