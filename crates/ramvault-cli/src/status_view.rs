@@ -246,7 +246,8 @@ fn format_signer_warning(status: &ClusterStatus) -> Option<String> {
 /// Formats arrays of the same role and state. The counts are those of the fullest member.
 fn format_row(label: &str, arrays: &[&ArrayStatus]) -> String {
     let (first, members) = (arrays[0], || arrays.iter().flat_map(|array| &array.members));
-    let tolerance = if first.loss_tolerance < 0 { "-".to_owned() } else { first.loss_tolerance.to_string() };
+    let tolerance = arrays.iter().map(|array| array.get_tolerance_without(|_| false)).min();
+    let tolerance = tolerance.filter(|&count| count >= 0).map_or("-".to_owned(), |count| count.to_string());
     let mut row = format!(
         "{label:7} {:5} {:11} {tolerance:>8}  {:16} {:>11} {:>9}",
         first.role,
@@ -272,5 +273,30 @@ fn get_symbol(member: &SlotStatus) -> char {
         MemberState::Refilling if member.report.is_blank => 'b',
         MemberState::Refilling => 'r',
         MemberState::Unreachable => '.',
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_voter_without_the_signers_session_lowers_can_lose() {
+        let member = json!({
+            "array": 0, "slot": 0, "host": "h0", "address": "127.0.0.1:1", "release": 1, "restart_count": 0,
+            "resident_bytes": 0, "state": "voter", "join_segments": [0],
+        });
+        let array =
+            json!({"role": "home", "state": "healthy", "loss_tolerance": 3, "members": vec![member; 13]});
+        let mut array: ArrayStatus = serde_json::from_value(array).unwrap();
+        for (cut_off_count, expected) in [(0, "3"), (2, "1"), (4, "-"), (13, "3")] {
+            for (index, member) in array.members.iter_mut().enumerate() {
+                member.report.is_signer_connected = index >= cut_off_count;
+            }
+            let row = format_row("0", &[&array]);
+            assert_eq!(row.split_whitespace().nth(3), Some(expected), "{row}");
+        }
     }
 }
