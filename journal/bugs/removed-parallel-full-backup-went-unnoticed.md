@@ -20,4 +20,4 @@
 
 **Cost.** About 40 bytes in each increment, by calculation. A dry run without the full backup decrypts the chain twice. Until one more backup starts, the removal is that of the newest backup, which no file shows.
 
-**Tests.** `a_removed_parallel_full_backup_fails_the_read_of_a_sector_that_needs_it`, `a_removed_parallel_full_backup_does_not_matter_if_the_increments_have_its_states`, and the model test.
+**Tests.** `a_removed_parallel_full_backup_fails_the_read_of_a_sector_that_needs_it` and `a_removed_parallel_full_backup_does_not_matter_if_the_increments_have_its_states`. The model test no longer excuses the case, but does not reach it either: without the names in the increments, its seeds 0 to 1699 still pass.
