@@ -85,7 +85,8 @@ fn print_plan(plan: &RecoveryPlan) {
         );
     }
     let members = plan.arrays.values().flat_map(|array| &array.dead_members);
-    let hosts = BTreeSet::from_iter(members.flat_map(|member| &member.possible_hosts).map(String::as_str));
+    let hosts =
+        BTreeSet::from_iter(members.clone().flat_map(|member| &member.possible_hosts).map(String::as_str));
     if !hosts.is_empty() {
         eprintln!(
             "No host saw some of these members exit. Continue only if the machines of {} are off or have rebooted. If \
@@ -98,6 +99,15 @@ fn print_plan(plan: &RecoveryPlan) {
             "The daemons of {} do not answer, and at least one of their machines runs a remaining voter. Neither stop \
              nor reboot any of them. If one is only cut off, restore the network first.",
             Vec::from_iter(plan.silent_voter_hosts.iter().map(String::as_str)).join(", ")
+        );
+    }
+    let hosts =
+        BTreeSet::from_iter(members.flat_map(|member| &member.possible_voter_hosts).map(String::as_str));
+    if !hosts.is_empty() {
+        eprintln!(
+            "A member that this plan gives up may only be paused on {}. Continue only if no enclave there is paused or \
+             hung. Start those daemons and run the command again to have that checked.",
+            Vec::from_iter(hosts).join(", ")
         );
     }
 }

@@ -321,6 +321,25 @@ fn recover_does_not_ask_to_stop_a_silent_host_that_runs_a_voter() {
     assert!(advice.contains(&format!("The daemons of {name} do not answer")), "{advice}");
 }
 
+#[test]
+fn recover_names_a_silent_host_that_runs_a_voter_and_a_paused_member() {
+    let (cluster, mut hosts) = start_deployment(5, "--standbys=0");
+    let members = cluster.get_status().arrays[HOME].members.clone();
+    let paused = members.iter().find(|member| member.host == hosts[4].name).unwrap();
+    hosts[4].kill_daemon();
+    send_signal(paused.pid.unwrap(), Signal::STOP);
+    let has_three_members =
+        |host: &TestHost| members.iter().filter(|member| member.host == host.name).count() == 3;
+    hosts[..4].iter_mut().find(|host| has_three_members(host)).unwrap().kill();
+    let mut advice = String::new();
+    wait_until("`recover` prints its plan", || {
+        advice = String::from_utf8(cluster.run(&["recover", "--array=0"]).stderr).unwrap();
+        advice.contains("Neither stop")
+    });
+    let line = advice.lines().find(|line| line.contains("may only be paused on"));
+    assert!(line.is_some_and(|line| line.contains(&paused.host)), "{advice}");
+}
+
 /// Returns a deployment in which the members of two hosts are paused.
 fn start_with_paused_hosts() -> (TestCluster, Vec<TestHost>) {
     let (cluster, hosts) = start_deployment(7, "--standbys=0");

@@ -41,6 +41,8 @@ pub struct DeadMember {
     /// The hosts on which it may still run, except those with a voter, because the operator may power these off.
     /// Empty if it was seen to exit or was declared dead.
     pub possible_hosts: Vec<String>,
+    /// The silent hosts on which it may be paused beside a voter, so that the operator must not power them off.
+    pub possible_voter_hosts: Vec<String>,
     join_segment: u64,
 }
 
@@ -338,14 +340,14 @@ fn plan_array(
     for member in array.members.iter().filter(|member| !member.holds_slot()) {
         let Some(join_segment) = array.find_join_segment(member.slot) else { continue };
         check_no_enclave(member, answers).context("resume or reconnect each live member, or end it")?;
-        let possible_hosts = status.hosts.iter().map(|host| host.name.clone()).filter(|name| {
+        let names = status.hosts.iter().map(|host| host.name.clone()).filter(|name| {
             !array.is_member_dead(member)
-                && !voter_hosts.contains(name)
                 && array.slot_hosts.list_slots(|host| host == name).contains(&member.slot)
         });
         dead_members.push(DeadMember {
             slot: member.slot,
-            possible_hosts: possible_hosts.collect(),
+            possible_hosts: names.clone().filter(|name| !voter_hosts.contains(name)).collect(),
+            possible_voter_hosts: names.filter(|name| silent_voter_hosts.contains(name)).collect(),
             join_segment,
         });
     }
