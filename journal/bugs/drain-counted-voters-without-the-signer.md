@@ -8,6 +8,10 @@
 
 **Fix.** While most members of an array have the signer's session, a voter without it counts as down for both commands.
 
-**Still open.** The members' own rule for leaving does not know the others' sessions. So a `move` or an `upgrade` that has no memory for a successor can still do this, and `CAN LOSE` counts such voters, beside the warning of `status`.
+`CAN LOSE` counts the same way. `move`, `upgrade`, `convert` and `rebalance` wait before they replace a voter without which the signer would lack the margin, and name the cause at their timeout. A voter without the session can always be replaced, because moving it is the remedy.
 
-**Test.** `a_voter_without_the_signers_session_counts_as_down_for_a_restart`.
+**Rejected.** A higher `leave_margin` would hold back only a member without a successor. But a member that has just joined lacks the session for a moment, and the raised margin would then fail the command.
+
+**Limits.** The members' own rule for leaving does not know the others' sessions, so a path that fails after a step has begun is not counted. `loss_tolerance` in `status --json` counts among the members only.
+
+**Tests.** `a_voter_without_the_signers_session_counts_as_down_for_a_restart`, `a_voter_without_the_signers_session_lowers_can_lose` and `no_voter_is_replaced_while_the_signer_would_lack_the_margin`.

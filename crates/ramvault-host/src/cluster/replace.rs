@@ -85,6 +85,37 @@ fn iter_replaceable<'a>(layout: &Layout, array: &'a ArrayStatus) -> impl Iterato
     array.members.iter().filter(move |member| unsettled.iter().all(|&slot| slot == member.slot))
 }
 
+/// Returns another voter without the signer's session, if the signer would lack the margin while `id` is out. The
+/// members' own rule for leaving cannot see that.
+fn find_signer_blocker<'a>(
+    layout: &Layout,
+    status: &'a ClusterStatus,
+    id: SlotId,
+    margin: Option<u8>,
+) -> Option<&'a SlotStatus> {
+    let (array, member) = (&status.arrays[id.array], status.get_member(id));
+    if !member.is_voter() || array.is_cut_off_from_signer(member) {
+        return None;
+    }
+    let blocker =
+        array.members.iter().find(|other| other.is_healthy() && array.is_cut_off_from_signer(other))?;
+    let remaining_tolerance = array.get_tolerance_without(|_| false) - i32::from(member.is_healthy());
+    (remaining_tolerance < get_attainable_margin(layout, status, id, margin).into()).then_some(blocker)
+}
+
+/// Omits each enclave of `pending` that has a slot with a [`find_signer_blocker`].
+fn list_unblocked_slots(
+    layout: &Layout,
+    status: &ClusterStatus,
+    pending: &BTreeSet<SlotId>,
+    margin: Option<u8>,
+) -> BTreeSet<SlotId> {
+    let mut enclaves = layout.group_by_enclave(pending.iter().copied());
+    enclaves
+        .retain(|slots| slots.iter().all(|&id| find_signer_blocker(layout, status, id, margin).is_none()));
+    enclaves.into_iter().flatten().collect()
+}
+
 /// Returns the pending slots of the enclaves that can be replaced now. An enclave waits until all of them can.
 fn select_enclaves(
     layout: &Layout,
@@ -189,7 +220,8 @@ impl Cluster {
             ensure!(base.generation == generation, CONFLICT_MESSAGE);
             release.map_or(Ok(()), |release| check_min_release(&status, release))?;
             progress("replacing members", (slots.len() - pending.len()) as u64, slots.len() as u64);
-            let mut selected = select_enclaves(&base, &status, &pending, |member| {
+            let unblocked_slots = list_unblocked_slots(&base, &status, &pending, margin);
+            let mut selected = select_enclaves(&base, &status, &unblocked_slots, |member| {
                 self.plan_join_margin(&base, &status, member, margin).is_ok()
             });
             if let Some(release) = release {
@@ -244,6 +276,15 @@ impl Cluster {
             joiners.check_progress(&status)?;
             if last_change.elapsed() >= timeout {
                 let cause = blockers.first().map(|member| self.describe_blocker(&status, member));
+                let cause = cause.or_else(|| {
+                    let member =
+                        pending.iter().find_map(|&id| find_signer_blocker(&base, &status, id, margin))?;
+                    Some(format!(
+                        "{} on host {} has no session with the signer",
+                        member.get_id(),
+                        member.host
+                    ))
+                });
                 let cause = cause.as_deref().unwrap_or("a host does not answer");
                 bail!(
                     "stopped after {timeout:?} with {} members left to replace, because {cause}; run the command again \
@@ -380,5 +421,29 @@ mod tests {
             selected.iter().flatten().all(|id| id.array != 0),
             "a joiner of the recovering array is replaced"
         );
+    }
+
+    #[test]
+    fn no_voter_is_replaced_while_the_signer_would_lack_the_margin() {
+        let (deployment, layout) = (create_deployment(13), create_layout());
+        let pending = layout.iter_members().map(|(id, _)| id).filter(|id| id.array == 0).collect();
+        // The voters without the signer's session can always be replaced.
+        for (cut_off_count, margin, expected_count) in
+            [(0, None, 13), (1, None, 13), (2, None, 2), (2, Some(0), 13), (3, Some(0), 3), (13, None, 13)]
+        {
+            let mut slots = create_voters(&layout);
+            slots
+                .iter_mut()
+                .for_each(|member| member.report.is_signer_connected = member.slot >= cut_off_count);
+            let status = create_status(&layout, &deployment.hosts, &[], &slots);
+            let slots = Vec::from_iter(
+                list_unblocked_slots(&layout, &status, &pending, margin).into_iter().map(|id| id.slot),
+            );
+            assert_eq!(
+                slots,
+                Vec::from_iter(0..expected_count),
+                "cut_off_count {cut_off_count}, margin {margin:?}"
+            );
+        }
     }
 }
