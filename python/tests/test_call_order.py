@@ -9,12 +9,13 @@ from google.protobuf.message import Message
 from ramvault.v1.volume_pb2 import WriteResponse
 
 import ramvault
-from conftest import Cluster
+from conftest import TIMEOUT_S, Cluster
 from ramvault import Volume
 
 
+@pytest.mark.parametrize("is_same_volume", [True, False])
 def test_a_write_that_timed_out_undoes_no_later_discard(
-    volume: Volume, monkeypatch: pytest.MonkeyPatch
+    cluster: Cluster, volume: Volume, monkeypatch: pytest.MonkeyPatch, is_same_volume: bool
 ) -> None:
     send_call, delayed_requests = volume._call, []
 
@@ -28,9 +29,10 @@ def test_a_write_that_timed_out_undoes_no_later_discard(
     with pytest.raises(ramvault.OutcomeUnknownError):
         volume.write(7, b"key")
     monkeypatch.undo()
-    version = volume.discard(7)
-    volume.wait_erased(7, version)
-    with pytest.raises(ramvault.OutcomeUnknownError, match="revoked"):
+    with Volume(cluster.socket_path, timeout=TIMEOUT_S) as other:
+        version = (volume if is_same_volume else other).discard(7)
+        other.wait_erased(7, version)
+    with pytest.raises(ramvault.VolumeError, match="revoked" if is_same_volume else "newer ticket"):
         send_call("Write", delayed_requests[0], WriteResponse, volume._compute_deadline(None))
     assert volume.read(7).version == version
 

@@ -123,8 +123,9 @@ impl Calls {
 
     /// Unless a write with a newer ticket has overtaken it, the first poll submits it.
     ///
-    /// An overtaken one starts only if its caller still waits. The server drops a future that returns `Pending` once it
-    /// has read its cancellation, so this yields until it has read all that the caller sent before the newer write.
+    /// An overtaken one is refused, unless it has `may_pass_newer_tickets` and its caller still seems to wait. The server
+    /// drops a future that returns `Pending` once it has read its cancellation, so
+    /// this yields until it has read all that the caller sent before the newer write.
     pub async fn start_write(
         &self,
         request: proto::WriteRequest,
@@ -143,7 +144,10 @@ impl Calls {
                 };
                 // A unary call's caller gives up at its deadline, and a proxy can delay that news.
                 let is_late = |timeout| caller.stream.is_none() && tickets.get_max_age(ticket) >= timeout;
-                let progress = caller.connection.get_progress().filter(|_| !timeout.is_some_and(is_late));
+                let progress = caller
+                    .connection
+                    .get_progress()
+                    .filter(|_| request.may_pass_newer_tickets && !timeout.is_some_and(is_late));
                 let Some(progress) = progress else { break };
                 if check.is_none_or(|(checked_write, _)| checked_write != later_write) {
                     check = Some((later_write, progress.sent_bytes));
@@ -158,7 +162,7 @@ impl Calls {
         let message = "unavailable: a write of the same sector with a newer ticket has started, and this one may be \
                        late; retry with a newly issued ticket";
         self.submit_once(self.tickets.lock(), request.ticket, |_| {
-            Err(proto::Error::new(Kind::Unavailable, message.into()))
+            Err(proto::Error { is_overtaken: true, ..proto::Error::new(Kind::Unavailable, message.into()) })
         })
     }
 

@@ -82,7 +82,7 @@ impl TestServer {
         ticket: Ticket,
         writes: &[proto::SectorWrite],
     ) -> Result<proto::Version, Status> {
-        let request = proto::WriteRequest { ticket: Some(ticket), writes: writes.into() };
+        let request = create_request(Some(ticket), writes.into());
         Ok(self.get_client().write(request).await?.into_inner().version.unwrap())
     }
 
@@ -111,6 +111,10 @@ impl TestServer {
         let mut statuses = HealthClient::new(self.channel.clone()).watch(request).await.unwrap().into_inner();
         while statuses.message().await.unwrap().unwrap().status() != expected {}
     }
+}
+
+fn create_request(ticket: Option<Ticket>, writes: Vec<proto::SectorWrite>) -> proto::WriteRequest {
+    proto::WriteRequest { ticket, writes, may_pass_newer_tickets: false }
 }
 
 fn create_write(sector: u64, expected: Option<proto::Version>, data: &[u8]) -> proto::SectorWrite {
@@ -189,9 +193,46 @@ async fn a_write_that_arrives_after_the_read_that_revoked_it_has_no_effect() {
     assert_eq!(server.read(1).await, sector);
 }
 
-/// The first ticket's write has timed out for its caller, and a proxy delivers it after the caller's next one.
+/// The first write's caller has given up, and its cancellation has not arrived.
 #[tokio::test]
 async fn a_late_unconditional_write_replaces_no_write_with_a_newer_ticket() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let discard = proto::SectorWrite { content: Some(Content::Discard(true)), ..create_write(2, None, b"") };
+    let conditional_write = create_write(3, Some(proto::Version::default()), b"new");
+    for later_write in [create_write(1, None, b"new"), discard, conditional_write] {
+        let (sector, tickets) = (later_write.sector(), server.issue_tickets(3).await);
+        let version = server.write_with(tickets[2], &[later_write]).await.unwrap();
+        let late_writes = [create_write(0, None, b"old"), create_write(sector, None, b"old")];
+        let result = server.write_with(tickets[1], &late_writes).await;
+        assert!(assert_error(result, Code::Unavailable, Kind::Unavailable).is_overtaken);
+        assert_eq!(server.read(sector).await.version, Some(version));
+        assert_eq!(server.read(0).await.state(), proto::sector::State::Unwritten);
+        server.write_with(tickets[0], &[create_write(sector, Some(version), b"current")]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn only_the_same_stream_may_write_a_sector_with_an_older_ticket() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let execute_writes = async |tickets: Vec<Ticket>| {
+        let calls = tickets.into_iter().map(|ticket| {
+            let request = create_request(Some(ticket), vec![create_write(1, None, b"x")]);
+            proto::Call { id: 0, timeout_us: 0, request: Some(call::Request::Write(request)) }
+        });
+        let replies = server.get_client().execute(stream::iter(calls)).await.unwrap().into_inner();
+        let is_written = |reply: proto::Reply| matches!(reply.result, Some(reply::Result::Write(_)));
+        replies.map_ok(is_written).try_collect::<Vec<_>>().await.unwrap()
+    };
+    let tickets = server.issue_tickets(3).await;
+    assert_eq!(execute_writes(vec![tickets[2], tickets[1]]).await, [true, true]);
+    assert_eq!(execute_writes(vec![tickets[0]]).await, [false]);
+}
+
+/// The retry has timed out for its caller, and a proxy delivers it after the caller's next write.
+#[tokio::test]
+async fn a_retry_that_may_have_timed_out_passes_no_newer_ticket() {
     const TIMEOUT: Duration = Duration::from_secs(2);
     let cluster = TestVolume::start(CAPACITY);
     let server = TestServer::start(&cluster).await;
@@ -205,7 +246,11 @@ async fn a_late_unconditional_write_replaces_no_write_with_a_newer_ticket() {
         let sector = later_write.sector();
         let version = server.write(&[later_write]).await.unwrap();
         let writes = vec![create_write(0, None, b"old"), create_write(sector, None, b"old")];
-        let mut request = tonic::Request::new(proto::WriteRequest { ticket: Some(ticket), writes });
+        let mut request = tonic::Request::new(proto::WriteRequest {
+            ticket: Some(ticket),
+            writes,
+            may_pass_newer_tickets: true,
+        });
         request.set_timeout(TIMEOUT);
         assert_error(server.get_client().write(request).await, Code::Unavailable, Kind::Unavailable);
         assert_eq!(server.read(sector).await.version, Some(version));
@@ -240,8 +285,11 @@ async fn an_overtaken_write_starts_only_if_its_caller_still_waits() {
         for (is_cancelled, is_closed) in [(true, false), (false, true), (false, false)] {
             let ticket = server.issue_tickets(1).await[0];
             let version = server.write(&[create_write(1, None, b"new")]).await.unwrap();
-            let write =
-                proto::WriteRequest { ticket: Some(ticket), writes: vec![create_write(1, None, b"old")] };
+            let write = proto::WriteRequest {
+                ticket: Some(ticket),
+                writes: vec![create_write(1, None, b"old")],
+                may_pass_newer_tickets: true,
+            };
             let call =
                 proto::Call { id: 0, timeout_us: 0, request: Some(call::Request::Write(write.clone())) };
             let mut bytes =
@@ -307,7 +355,7 @@ async fn a_read_that_revokes_a_queued_write_waits_for_its_outcome() {
 
     // A proxy repeats the write. The repetition fails at once, and the first attempt stays queued.
     let writes = vec![create_write(1, None, b"late")];
-    let write = call::Request::Write(proto::WriteRequest { ticket: Some(tickets[0]), writes });
+    let write = call::Request::Write(create_request(Some(tickets[0]), writes));
     let create_read = |revoked_tickets| {
         call::Request::Read(proto::ReadRequest {
             sector: Some(1),
@@ -356,7 +404,7 @@ async fn an_incomplete_or_invalid_write_is_refused_with_its_cause() {
         let error = assert_error(server.write(&writes).await, Code::InvalidArgument, Kind::InvalidArgument);
         assert!(error.message.contains(cause), "expected {cause:?} in {error:?}");
     }
-    let result = server.get_client().write(proto::WriteRequest { ticket: None, writes: vec![valid] }).await;
+    let result = server.get_client().write(create_request(None, vec![valid])).await;
     assert_error(result, Code::InvalidArgument, Kind::InvalidArgument);
     assert_error(
         server.read_with(CAPACITY, Mode::Tentative, &[]).await,
@@ -411,7 +459,7 @@ async fn a_stream_starts_its_calls_in_order_and_outlives_their_errors() {
     let server = TestServer::start(&cluster).await;
     let create_request = |(ticket, index): (Ticket, u64)| {
         let writes = vec![create_write(1, None, &index.to_le_bytes())];
-        Some(call::Request::Write(proto::WriteRequest { ticket: Some(ticket), writes }))
+        Some(call::Request::Write(create_request(Some(ticket), writes)))
     };
     let writes = server.issue_tickets(200).await.into_iter().zip(1..).map(create_request);
     let calls = [None].into_iter().chain(writes).zip(0..).map(|(request, id)| proto::Call {

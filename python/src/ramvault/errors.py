@@ -34,6 +34,10 @@ class UnavailableError(VolumeError):
     is_retryable = True
 
 
+class OvertakenError(UnavailableError):
+    """A concurrent write of the sector with a newer ticket has started first."""
+
+
 class OverloadedError(VolumeError):
     """A limit on open calls is reached, or the call could not have met its timeout."""
 
@@ -90,7 +94,8 @@ def convert_error(failure: grpc.RpcError, *, is_write: bool) -> VolumeError:
     if not isinstance(trailer, bytes):
         return default_type(f"{prefix}: {failure.code().name}: {failure.details()}")
     message = Error.FromString(trailer)
-    error = ERROR_TYPES.get(message.kind, default_type)(message.message)
+    error_type = OvertakenError if message.is_overtaken else ERROR_TYPES.get(message.kind, default_type)
+    error = error_type(message.message)
     error.is_fenced = message.is_fenced
     if isinstance(error, ConflictError | UnverifiedError):
         error.sector = message.sector

@@ -18,6 +18,7 @@ from ramvault.errors import (
     ConflictError,
     CorruptError,
     OutcomeUnknownError,
+    OvertakenError,
     UnavailableError,
     VolumeError,
     convert_error,
@@ -116,8 +117,13 @@ class Volume:
         """Writes 1 to 64 distinct sectors, all or none."""
         deadline = self._compute_deadline(timeout)
         request = messages.WriteRequest(writes=[encode_write(write) for write in writes])
-        request.ticket.CopyFrom(self._issue_ticket(writes[0].sector if writes else 0, deadline))
-        return self._write("Write", request, deadline)
+        while True:
+            request.ticket.CopyFrom(self._issue_ticket(writes[0].sector if writes else 0, deadline))
+            try:
+                return self._write("Write", request, deadline)
+            except OvertakenError:
+                # It had no effect. `_issue_ticket` revokes the retry if its outcome is unknown.
+                request.may_pass_newer_tickets = True
 
     def update(
         self, sector: int, change: Callable[[Sector], bytes | None], *, timeout: float | None = None

@@ -95,7 +95,8 @@ impl Shared {
             content: Some(Content::Data(Vec::from(build_content(sector, stamp)).into())),
         };
         let change = Some((Observation { version: version.into(), value }, Value::Written(stamp)));
-        let request = proto::WriteRequest { ticket: response.ticket, writes: vec![write] };
+        let request =
+            proto::WriteRequest { ticket: response.ticket, writes: vec![write], ..Default::default() };
         self.send_call(Update { change, ..update }, call::Request::Write(request));
     }
 
