@@ -13,3 +13,5 @@
 **Cost.** A copy between two backups' versions is omitted if a later backup does not list its sector as lost or missing. That backup then has the same state or a newer one.
 
 **Test.** `a_salvage_hides_no_backed_up_value_and_adds_what_the_backups_lack`.
+
+The first version of this fix omitted too much: see [salvage-omitted-newer-home-copies.md](salvage-omitted-newer-home-copies.md).

@@ -3,26 +3,82 @@
 use std::fs;
 use std::time::Duration;
 
-use ramvault::{Version, block_on};
-use ramvault_backup::{BackupWriter, Content, Position, Record, export_backup, export_salvage};
+use ramvault::{Version, Volume, block_on};
+use ramvault_backup::{Backup, BackupWriter, Content, Position, Record, export_backup, export_salvage};
 
 use crate::backup_loop::*;
 use crate::support::*;
+
+/// Writes `records` as a backup at the current version of `volume`.
+fn write_snapshot_backup(
+    volume: &Volume,
+    store: &Store,
+    position: Position<'_>,
+    records: &[Record<'_>],
+) -> Backup {
+    let description = (CAPACITY, block_on(volume.snapshot()).unwrap().version());
+    let writer =
+        BackupWriter::new(&store.open_catalog(), position, description, &store.key, &store.recipients);
+    writer.write_backup(records.iter().copied().map(Ok)).unwrap()
+}
+
+fn create_missing(sector: u32) -> Record<'static> {
+    Record { version: Version::UNWRITTEN, ..create_record(sector, 0, Content::Missing) }
+}
+
+/// `write_outage_backups` continues a full backup with backups that have no state of sectors 1 and 2. Only the home has
+/// the newest value of sector 1, and only that full backup has the newest value of sector 2.
+fn check_salvage_after_outage(write_outage_backups: impl FnOnce(&Volume, &Store, Backup)) {
+    let (cluster, volume, store) = start_volume();
+    let lines = [1, 2]
+        .map(|sector| Record { version: volume.write(99, b"").wait().unwrap(), ..create_write(sector, 1) });
+    let full = write_snapshot_backup(&volume, &store, Position::NewChain, &lines);
+    volume.write(1, b"newer than its backup").wait().unwrap();
+    write_outage_backups(&volume, &store, full);
+
+    let volume = attach_volume(&cluster);
+    export_salvage(block_on(volume.snapshot()).unwrap(), &store.key, &create_options(&store), drop).unwrap();
+    let state = store.read_state().unwrap();
+    assert!(state[&1] == read_volume(&volume)[&1], "sector 1 lacks the home's newer copy");
+    assert!(state[&2] == encode_record(lines[1]), "sector 2 has the home's older copy");
+}
+
+#[test]
+fn a_salvage_adds_newer_copies_after_an_outage_that_spans_full_backups() {
+    for full_count in 1..=3 {
+        check_salvage_after_outage(|volume, store, mut parent| {
+            let records = [1, 2].map(create_missing);
+            for _ in 0..full_count {
+                let increment =
+                    write_snapshot_backup(volume, store, Position::IncrementOf(&parent), &records);
+                write_snapshot_backup(volume, store, Position::FullAfter(&increment), &records);
+                parent = increment;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_salvage_adds_newer_copies_of_lost_sectors_that_increments_did_not_read_again() {
+    check_salvage_after_outage(|volume, store, full| {
+        let records = [1, 2].map(|sector| Record { content: Content::Lost, ..create_missing(sector) });
+        let mut parent = write_snapshot_backup(volume, store, Position::IncrementOf(&full), &records);
+        // Above `MAX_RETRIED_LOST_SECTORS`, an increment has no record of its parent's lost sectors.
+        for _ in 0..2 {
+            parent = write_snapshot_backup(volume, store, Position::IncrementOf(&parent), &[]);
+        }
+    });
+}
 
 #[test]
 fn a_salvage_hides_no_backed_up_value_and_adds_what_the_backups_lack() {
     let (cluster, volume, store) = start_volume();
     let write_backup = |position: Position<'_>, records: &[Record<'_>]| {
-        let description = (CAPACITY, block_on(volume.snapshot()).unwrap().version());
-        let writer =
-            BackupWriter::new(&store.open_catalog(), position, description, &store.key, &store.recipients);
-        writer.write_backup(records.iter().copied().map(Ok)).unwrap()
+        write_snapshot_backup(&volume, &store, position, records)
     };
     // The volume stands for the homes, which lack these writes to lines.
     let create_line_write =
         |sector| Record { version: volume.write(99, b"").wait().unwrap(), ..create_write(sector, 1) };
-    let create_missing =
-        |sector| Record { version: Version::UNWRITTEN, ..create_record(sector, 0, Content::Missing) };
     let lines = [1, 2, 3, 4].map(create_line_write);
     write_backup(Position::NewChain, &lines[2..]);
     let full = write_backup(
