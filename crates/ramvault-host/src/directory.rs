@@ -104,10 +104,19 @@ impl ClusterDirectory {
 
     /// Removes the operator's files of a volume that no longer exists. Keys, logs and `volume.json` stay. Nothing can restore
     /// a credential, so any but that of `erased_id` is renamed to `credential.old.N`.
-    pub(crate) fn remove_volume_files(&self, erased_id: Option<ArrayId>) -> Result<()> {
+    ///
+    /// `layout` is the newest that the caller knows. A command in another directory does not update `layout.json`.
+    pub(crate) fn remove_volume_files(
+        &self,
+        erased_id: Option<ArrayId>,
+        layout: Option<&Layout>,
+    ) -> Result<()> {
         // A damaged layout or a full disk must not stop an erasure. A restore then asks for the release.
-        self.save_volume_summary().ok();
-        self.save_retired_hosts().ok();
+        let saved_layout = self.find_saved_layout().ok().flatten();
+        if let Some(layout) = layout.or(saved_layout.as_ref()) {
+            self.save_volume_summary(layout).ok();
+            self.save_retired_hosts(layout).ok();
+        }
         let credential_path = self.get_credential_path();
         if erased_id.is_some() && self.find_credential_id() == erased_id {
             // On a full disk the credential stays under another name, because the backups need one of them.

@@ -78,7 +78,7 @@ pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<LocalPrep
         let volume = directory.identify_local_volume(directory.find_local_layout().as_ref());
         volume.iter().try_for_each(|volume| volume.check_no_member_answers().map(drop))?;
         // Nobody saw the volume erased, so its credential is renamed, not deleted.
-        directory.remove_volume_files(None)?;
+        directory.remove_volume_files(None, None)?;
         directory.remove_executables()?;
         remove_path(&directory.get_volume_path())?;
         directory.remove_local_host_state()?;

@@ -64,7 +64,7 @@ impl Cluster {
         } else {
             erase_local_cluster(directory, scope, is_forced)?
         };
-        directory.remove_volume_files(layout.as_ref().map(|layout| layout.volume_id))?;
+        directory.remove_volume_files(layout.as_ref().map(|layout| layout.volume_id), layout.as_deref())?;
         directory.remove_executables()?;
         Ok(if layout.is_some() { Erasure::Deployment } else { Erasure::NoVolume })
     }
@@ -213,7 +213,7 @@ fn check_unlisted_hosts(cluster: &Cluster, is_forced: bool) -> Result<BTreeSet<S
 
 /// Renames the credential if an enclave may still run at a silent address.
 fn confirm_erasure(volume: &VolumeIdentity, directory: &ClusterDirectory) -> Result<()> {
-    if volume.check_no_member_answers()? { Ok(()) } else { directory.remove_volume_files(None) }
+    if volume.check_no_member_answers()? { Ok(()) } else { directory.remove_volume_files(None, None) }
 }
 
 /// Returns the highest epoch, with which each host repeats the check for a signer at the moment at which it erases.

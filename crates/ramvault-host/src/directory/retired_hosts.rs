@@ -21,8 +21,8 @@ impl ClusterDirectory {
         self.0.join("keys/retired-hosts.json")
     }
 
-    pub(super) fn save_retired_hosts(&self) -> Result<()> {
-        let (layout, path) = (Layout::load(&self.get_layout_path())?, self.get_retired_hosts_path());
+    pub(super) fn save_retired_hosts(&self, layout: &Layout) -> Result<()> {
+        let path = self.get_retired_hosts_path();
         match layout.list_retired_hosts([]) {
             names if names.is_empty() => remove_path(&path),
             names => save_json_with_checksum(&path, &RetiredHosts { names }, 0o644),

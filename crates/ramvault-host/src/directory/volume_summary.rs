@@ -79,18 +79,19 @@ impl ClusterDirectory {
         )
     }
 
-    fn find_saved_layout(&self) -> Result<Option<Layout>> {
+    pub(super) fn find_saved_layout(&self) -> Result<Option<Layout>> {
         let path = self.get_layout_path();
         path.exists().then(|| Layout::load(&path)).transpose()
     }
 
-    /// Saves the key and the summary of the directory's volume, if `layout.json` has it.
-    pub(super) fn save_volume_summary(&self) -> Result<()> {
-        let Some(layout) = self.find_saved_layout()? else { return Ok(()) };
-        let id = self.load_volume_selection()?.select_id(&layout);
+    /// Saves the key and the summary of the directory's volume, if `layout` has it.
+    pub(super) fn save_volume_summary(&self, layout: &Layout) -> Result<()> {
+        let id = self.load_volume_selection()?.select_id(layout);
         let Some(volume) = id.and_then(|id| layout.find_volume(id)) else { return Ok(()) };
         self.write_volume_key(layout.get_volume_key(&volume))?;
-        let summary = self.find_volume_summary(VolumeId(volume.id))?;
+        let summaries =
+            [self.find_volume_summary(VolumeId(volume.id))?, layout.find_volume_summary(VolumeId(volume.id))];
+        let summary = summaries.into_iter().flatten().reduce(VolumeSummary::merge);
         summary.iter().try_for_each(|summary| {
             save_json_with_checksum(&self.get_summary_path(VolumeId(volume.id)), summary, 0o644)
         })

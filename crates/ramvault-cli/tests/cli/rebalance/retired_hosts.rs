@@ -68,3 +68,14 @@ fn a_host_stays_retired_for_the_next_volume() {
     assert_success(cluster.run(&["create", "--arrays=1", "--sectors=64"]));
     assert_eq!(count_placements(&cluster.reopen(), "h5"), 0);
 }
+
+#[test]
+fn down_keeps_a_retirement_that_another_directory_has_made() {
+    let (first, _hosts) = TestDeployment::start(&["a", "b", "c", "d", "e", "f"], "").create_volume(&SIZE);
+    let second = add_volume(&first, &SIZE);
+    assert_success(second.run(&["move", "--from=h5", "--margin=0"]));
+    assert_success(second.run(&["down", "--yes"]));
+    assert_success(first.run(&["down", "--yes"]));
+    assert_success(first.run(&["create", "--arrays=1", "--sectors=64"]));
+    assert_eq!(count_placements(&first.reopen(), "h5"), 0);
+}

@@ -198,7 +198,7 @@ impl Cluster {
         // The volume is erased whether or not the others can use its room.
         self.refresh_standbys(None, None).ok();
         if is_own {
-            self.directory().remove_volume_files(has_existed.then_some(id))?;
+            self.directory().remove_volume_files(has_existed.then_some(id), Some(&layout))?;
         }
         let remaining_count = self.get_layout().list_live_volumes().len();
         Ok(if has_existed { Erasure::Volume { remaining_count } } else { Erasure::NoVolume })
@@ -225,7 +225,7 @@ impl Cluster {
         }
         let credential_id = selection.credential_id;
         directory.remove_executables()?;
-        directory.remove_volume_files(erased_ids.find(|&id| Some(id) == credential_id))?;
+        directory.remove_volume_files(erased_ids.find(|&id| Some(id) == credential_id), Some(&layout))?;
         Ok(Erasure::Deployment)
     }
 }
