@@ -4,7 +4,9 @@
 
 use std::io::ErrorKind;
 use std::net::{IpAddr, UdpSocket};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -40,17 +42,34 @@ impl SavedReservation {
     }
 
     fn save_in(&self, directory: &Path, is_listed: impl Fn(&str) -> bool) -> Result<()> {
-        let path = directory.join(format!("{FILE_PREFIX}{}.json", compute_path_hash(&self.state_path)));
+        let path = directory.join(self.get_file_name()?);
         match self.bytes {
             0 if !path.exists() => Ok(()),
             0 => remove_path(&path),
             _ => save_json(&path, self, 0o644),
         }?;
         let mut others = iter_files(directory).filter(|(other_path, _)| *other_path != path);
-        others.try_for_each(|(other_path, other)| match self.is_superseding(&other, &is_listed) {
-            true => remove_path(&other_path),
-            false => Ok(()),
+        others.try_for_each(|(other_path, other)| {
+            match other.is_current(&other_path) && self.is_superseding(&other, &is_listed) {
+                true => remove_path(&other_path),
+                false => Ok(()),
+            }
         })
+    }
+
+    /// Containers can have different directories at one path, so the name also has the directory's inode and creation
+    /// time. Both outlast a reboot.
+    fn get_file_name(&self) -> std::io::Result<String> {
+        let metadata = self.state_path.parent().unwrap_or(&self.state_path).metadata()?;
+        let creation_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let (hash, nanoseconds) =
+            (compute_path_hash(&self.state_path), creation_time.unwrap_or_default().as_nanos());
+        Ok(format!("{FILE_PREFIX}{hash}-{:x}-{nanoseconds:x}.json", metadata.ino()))
+    }
+
+    /// Returns false if the file at `path` is of another directory than the one that has its `state_path` here.
+    fn is_current(&self, path: &Path) -> bool {
+        self.get_file_name().ok().is_none_or(|name| path.ends_with(name))
     }
 
     /// Returns whether no daemon will update `other`. It is this host's under another spelling of the cluster
@@ -72,7 +91,8 @@ impl SavedReservation {
     /// Returns those of the hosts that could start on this machine, each with its file.
     pub(super) fn list_all() -> Vec<(PathBuf, Self)> {
         iter_files(&get_directory())
-            .filter(|(_, saved)| may_exist(&saved.state_path) && UdpSocket::bind((saved.ip, 0)).is_ok())
+            .filter(|(path, saved)| may_exist(&saved.state_path) && saved.is_current(path))
+            .filter(|(_, saved)| UdpSocket::bind((saved.ip, 0)).is_ok())
             .collect()
     }
 }
@@ -103,6 +123,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn two_directories_at_one_path_keep_separate_files() {
+        let root = tempfile::tempdir().unwrap();
+        let host_path = root.path().join("h1");
+        for (volume, bytes) in [("first", 1), ("second", 1), ("erased", 0)] {
+            std::fs::create_dir(&host_path).unwrap();
+            let (state_path, ip) = (host_path.join("state.json"), [10, 0, 0, 1].into());
+            let saved = SavedReservation { volume: volume.to_owned(), bytes, state_path, ip };
+            saved.save_in(root.path(), |_| true).unwrap();
+            std::fs::rename(&host_path, root.path().join(volume)).unwrap();
+        }
+        std::fs::rename(root.path().join("first"), &host_path).unwrap();
+        let files = iter_files(root.path()).map(|(path, saved)| (saved.is_current(&path), saved.volume));
+        let mut files = Vec::from_iter(files);
+        files.sort();
+        assert_eq!(files, [(false, "second".to_owned()), (true, "first".to_owned())]);
+    }
+
+    #[test]
     fn a_save_removes_the_files_of_another_spelling_and_of_an_unlisted_host() {
         let root = tempfile::tempdir().unwrap();
         for name in ["cluster/hosts", "other/hosts"] {
@@ -110,6 +148,7 @@ mod tests {
         }
         std::os::unix::fs::symlink("cluster", root.path().join("link")).unwrap();
         let save_reservation = |host_path: &str, bytes, listed_names: &[&str]| {
+            std::fs::create_dir_all(root.path().join(host_path)).unwrap();
             let state_path = root.path().join(host_path).join("state.json");
             let saved = SavedReservation {
                 volume: host_path.to_owned(),
