@@ -580,3 +580,17 @@ fn the_oracle_sees_a_majority_level_before_it_is_sent() {
         ramvault_simulator::run_seed(seed, Default::default());
     }
 }
+
+/// Open bug: journal/bugs/two-untraced-stalls.md.
+#[test]
+#[should_panic(expected = "progress: without faults, sector 0 read as Err(Unavailable")]
+fn a_read_succeeds_with_exactly_a_quorum_of_fifteen_members() {
+    ramvault_simulator::run_seed(27_011_226_222, Default::default());
+}
+
+/// Open bug: journal/bugs/two-untraced-stalls.md.
+#[test]
+#[should_panic(expected = "until an array can seal or is reported as lost")]
+fn an_array_beyond_its_fault_limit_seals_or_is_reported_as_lost() {
+    ramvault_simulator::run_seed(27_011_272_664, Default::default());
+}
