@@ -103,7 +103,8 @@ start_host() {
 upgrade_hosts() {
   local name
   for name in "${host_names[@]}"; do
-    "$1" check-restart "$name" --margin 1
+    # It can refuse while a signer has sessions with only some of the voters.
+    wait_until "$1" check-restart "$name" --margin 1
     kill "${host_pids[$name]}"
     wait "${host_pids[$name]}" || true
     start_host "$1" "$name"
