@@ -7,6 +7,7 @@ mod array_interface;
 mod backoff;
 mod body_bytes;
 mod domain;
+mod flow_window;
 mod gather;
 mod identifiers;
 mod lease;
@@ -33,6 +34,7 @@ pub use array_interface::{
 pub use backoff::Backoff;
 pub use body_bytes::BodyBytes;
 pub use domain::{DomainId, SlotDomains};
+pub use flow_window::{FlowLimits, FlowWindow};
 pub use identifiers::{
     ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,
     Timestamp, Version,

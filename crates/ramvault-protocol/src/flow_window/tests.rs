@@ -1,0 +1,146 @@
+//! Runs windows on a model path: one link with a FIFO queue, a round trip, and jitter.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::*;
+
+/// In sectors, as for the signer's load.
+const LIMITS: FlowLimits = FlowLimits {
+    min_size: 8,
+    initial_size: 32,
+    max_size: 16_384,
+    max_queue_delay: Duration::from_millis(250),
+};
+const MAX_REQUEST_SIZE: usize = 128;
+/// Sectors per ms.
+const MBIT_10: f64 = 0.3;
+const MBIT_100: f64 = 3.0;
+const GBIT_5: f64 = 150.0;
+
+#[derive(Clone, Copy, Debug)]
+struct Path {
+    sectors_per_ms: f64,
+    round_trip_ms: f64,
+    /// The mean of each source's exponential jitter. A request waits for the slowest of `source_count`.
+    jitter_ms: f64,
+    source_count: u32,
+    /// Whether a delayed reply also delays the later ones of its flow.
+    is_ordered: bool,
+    /// The fraction of the requests that take 200 ms longer.
+    stall_ratio: f64,
+}
+
+fn create_path(sectors_per_ms: f64, round_trip_ms: f64, jitter_ms: f64) -> Path {
+    Path { sectors_per_ms, round_trip_ms, jitter_ms, source_count: 10, is_ordered: false, stall_ratio: 0.0 }
+}
+
+struct Flow {
+    window: FlowWindow,
+    open_size: usize,
+    last_reply_time: Timestamp,
+}
+
+#[derive(Default)]
+struct Model {
+    now: Timestamp,
+    link_free_time: Timestamp,
+    random_state: u64,
+    flows: Vec<Flow>,
+    /// The arrival time, the flow's index, the send time and the size.
+    replies: BinaryHeap<Reverse<(Timestamp, usize, Timestamp, usize)>>,
+}
+
+#[derive(Debug)]
+struct Report {
+    /// The used fraction of the link.
+    utilization: f64,
+    /// The mean time that a request waited for the link.
+    queue_ms: f64,
+    /// The slowest flow's rate, as a fraction of the mean.
+    min_share: f64,
+}
+
+fn convert_ms(milliseconds: f64) -> Duration {
+    Duration::from_secs_f64(milliseconds / 1e3)
+}
+
+impl Model {
+    fn new(flow_count: usize, seed: u64) -> Self {
+        let mut model = Self { random_state: seed, ..Self::default() };
+        (0..flow_count).for_each(|_| model.add_flow());
+        model
+    }
+
+    fn add_flow(&mut self) {
+        self.flows.push(Flow { window: FlowWindow::new(LIMITS), open_size: 0, last_reply_time: self.now });
+    }
+
+    /// Uniform in (0, 1].
+    fn generate_uniform(&mut self) -> f64 {
+        self.random_state = self.random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        ((self.random_state >> 40) + 1) as f64 / f64::from(1 << 24)
+    }
+
+    /// Fills the window of flow `index`, and returns each request's time in the queue.
+    fn send_requests(&mut self, index: usize, path: Path) -> Vec<Duration> {
+        let window_size = self.flows[index].window.get_size();
+        let size = (window_size / 4).clamp(LIMITS.min_size, MAX_REQUEST_SIZE);
+        let mut queue_delays = Vec::new();
+        while self.flows[index].open_size + size <= window_size {
+            queue_delays.push(self.link_free_time.saturating_sub(self.now));
+            self.link_free_time =
+                self.link_free_time.max(self.now) + convert_ms(size as f64 / path.sectors_per_ms);
+            let uniform = (0..path.source_count).map(|_| self.generate_uniform()).fold(1.0, f64::min);
+            let stall_ms = if self.generate_uniform() <= path.stall_ratio { 200.0 } else { 0.0 };
+            let time = self.link_free_time
+                + convert_ms(path.round_trip_ms - path.jitter_ms * uniform.ln() + stall_ms);
+            let flow = &mut self.flows[index];
+            flow.last_reply_time = if path.is_ordered { flow.last_reply_time.max(time) } else { time };
+            flow.open_size += size;
+            self.replies.push(Reverse((flow.last_reply_time, index, self.now, size)));
+        }
+        queue_delays
+    }
+
+    fn run_path(&mut self, path: Path, seconds: f64) -> Report {
+        let end_time = self.now + Duration::from_secs_f64(seconds);
+        let mut amounts = vec![0; self.flows.len()];
+        let mut queue_delays =
+            Vec::from_iter((0..self.flows.len()).flat_map(|index| self.send_requests(index, path)));
+        while self.now < end_time {
+            let Reverse((time, index, send_time, size)) = self.replies.pop().unwrap();
+            self.now = time;
+            self.flows[index].open_size -= size;
+            self.flows[index].window.record_delivery(time, time - send_time, size);
+            amounts[index] += size;
+            queue_delays.extend(self.send_requests(index, path));
+        }
+        let amount = amounts.iter().sum::<usize>() as f64;
+        Report {
+            utilization: amount / (path.sectors_per_ms * seconds * 1e3),
+            queue_ms: queue_delays.iter().sum::<Duration>().as_secs_f64() * 1e3 / queue_delays.len() as f64,
+            min_share: (*amounts.iter().min().unwrap() * amounts.len()) as f64 / amount,
+        }
+    }
+}
+
+#[test]
+fn one_flow_fills_any_path_with_a_queue_below_the_round_trip() {
+    for sectors_per_ms in [MBIT_10, MBIT_100, GBIT_5] {
+        for round_trip_ms in [0.2, 2.0, 10.0, 50.0] {
+            let report = Model::new(1, 0).run_path(create_path(sectors_per_ms, round_trip_ms, 0.0), 30.0);
+            let max_queue_ms = round_trip_ms.max(1.0) + 2.0 * LIMITS.min_size as f64 / sectors_per_ms;
+            assert!(
+                report.utilization > 0.8 && report.queue_ms < max_queue_ms,
+                "{round_trip_ms} ms: {report:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn three_flows_share_a_link() {
+    let report = Model::new(3, 0).run_path(create_path(GBIT_5, 2.0, 1.0), 30.0);
+    assert!(report.utilization > 0.9 && report.min_share > 0.6, "{report:?}");
+}
