@@ -61,7 +61,6 @@ The seeded workload stops a signer when it is fenced, so only scripted schedules
 - An erased volume is only silent, so a server needs the second signal after `down --force`.
 - A closing signer [can fence a successor that is only cut off](bugs/closing-signer-fences-a-cut-off-successor.md).
 - [A retired volume takes no copy](bugs/retirement-dropped-offered-copies-silently.md).
-- An open discard counts as no body. If a home has no other body in memory, the value beneath it is not kept.
 - A successor of release 0.4.0 or older does not wait for the fenced signer. The fallback then applies.
 - A lost array ends the wait, and a hostile host can fake that. It can also kill the signer.
 

@@ -87,6 +87,8 @@ pub(super) struct ArrayState {
     pub unproven_lines: BTreeSet<u32>,
     pub evicted_entries: EvictedEntries,
     pub last_rewrite_token: u64,
+    /// The token of each uncommitted discard that has replaced a body in memory, in order. A seal may drop the discard.
+    pub open_discard_tokens: VecDeque<u64>,
     open_writes: VecDeque<OpenWrite>,
 }
 
@@ -211,6 +213,7 @@ impl<C> VolumeState<C> {
                 CommitSample { latency: self.now - oldest.send_time, open_count: oldest.open_count };
         }
         self.arrays[array].commits.advance_to(token, &mut self.scheduler);
+        while self.arrays[array].open_discard_tokens.pop_front_if(|open| *open <= token).is_some() {}
         let writes = self.arrays[array].open_writes.iter().take_while(|write| write.token <= token);
         self.prefetch_write_back_positions(writes.map(|write| write.entry));
         let mut releases = ArrayWrites::new();

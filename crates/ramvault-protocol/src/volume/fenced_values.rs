@@ -30,7 +30,10 @@ struct KeptArray {
     phase: Phase,
     is_available: bool,
     last_write_token: u64,
-    has_open_rewrites: bool,
+    /// Whether a rewrite, or a discard of a body, is uncommitted.
+    has_open_writes: bool,
+    /// The bodies beneath the discards that were open at the fencing.
+    discarded_body_count: usize,
     /// By sector, the values that the open writes had replaced in memory at the fencing.
     replaced_values: Vec<(u64, SectorValue)>,
 }
@@ -45,7 +48,10 @@ pub(super) struct FencedValues {
 
 impl FencedValues {
     pub fn count_kept_bodies(&self) -> u64 {
-        self.kept_arrays.keys().map(|&array| self.sectors.get_body_count(array) as u64).sum()
+        let arrays = self.kept_arrays.iter();
+        arrays
+            .map(|(&array, kept)| (self.sectors.get_body_count(array) + kept.discarded_body_count) as u64)
+            .sum()
     }
 
     pub fn has_pending_wipe(&self) -> bool {
@@ -76,6 +82,7 @@ impl<C> VolumeState<C> {
                 };
                 let state = &self.arrays[array];
                 let (is_available, last_write_token) = (!state.is_refusing, state.commits.get_last_token());
+                let discarded_body_count = state.open_discard_tokens.len();
                 let replaced_values = Vec::from_iter(state.iter_open_values().filter_map(|(key, value)| {
                     let entry = &self.sectors[key];
                     (entry.value.as_ref().map(|newest| newest.version) != Some(value.version))
@@ -87,7 +94,8 @@ impl<C> VolumeState<C> {
                         phase,
                         is_available,
                         last_write_token,
-                        has_open_rewrites: false,
+                        has_open_writes: discarded_body_count > 0,
+                        discarded_body_count,
                         replaced_values,
                     },
                 );
@@ -119,9 +127,7 @@ impl<C> VolumeState<C> {
             (ArrayEvent::Confirmed { token }, Phase::Confirming { token: expected }) if token >= expected => {
                 self.release_fenced_array(array)
             }
-            (ArrayEvent::Acknowledged { token }, _) => {
-                kept.has_open_rewrites &= token < kept.last_write_token
-            }
+            (ArrayEvent::Acknowledged { token }, _) => kept.has_open_writes &= token < kept.last_write_token,
             (ArrayEvent::Availability(Err(cause)), _) if cause.is_lost() => {
                 let arrays = if array == self.layout.cache_array() { 0..=array } else { array..=array };
                 arrays.for_each(|array| self.release_fenced_array(array));
@@ -146,7 +152,7 @@ impl<C> VolumeState<C> {
         let Some(KeptArray {
             phase: Phase::Restoring { next_index },
             is_available: true,
-            has_open_rewrites: has_open_rewrites @ false,
+            has_open_writes: has_open_writes @ false,
             last_write_token,
             ..
         }) = values.kept_arrays.get_mut(&home)
@@ -162,13 +168,13 @@ impl<C> VolumeState<C> {
             {
                 let plaintext = encode_value(sector, value, &self.zero_body);
                 let writes = ArrayWrites::from_buf([(location.index, Some(plaintext))]);
-                (*last_write_token, *has_open_rewrites) = (*last_write_token + 1, true);
+                (*last_write_token, *has_open_writes) = (*last_write_token + 1, true);
                 self.commands.push_back((home, ArrayCommand::Write { token: *last_write_token, writes }));
                 self.counters.rewrite_count += 1;
                 remaining_count -= 1;
             }
         }
-        if !*has_open_rewrites {
+        if !*has_open_writes {
             self.release_fenced_array(home);
         }
     }

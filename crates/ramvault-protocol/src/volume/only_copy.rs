@@ -33,9 +33,14 @@ pub(super) struct EvictedEntries {
 }
 
 impl<C> VolumeState<C> {
+    /// The sectors of `array` whose body is in memory, also beneath an open discard.
+    fn count_bodies(&self, array: usize) -> usize {
+        self.sectors.get_body_count(array) + self.arrays[array].open_discard_tokens.len()
+    }
+
     /// Whether `array` can still be restored from bodies in memory. A lost home or cache array ends every restore.
     pub(super) fn has_restorable_bodies(&self, array: usize) -> bool {
-        self.sectors.get_body_count(array) > 0
+        self.count_bodies(array) > 0
             && self.arrays[array].is_attached
             && !self.is_permanently_unavailable(array)
             && !self.is_permanently_unavailable(self.layout.cache_array())
@@ -59,7 +64,7 @@ impl<C> VolumeState<C> {
         }
         let get_token = |array: usize| self.quorum_check.as_ref().map_or(0, |check| check.tokens[array]);
         let arrays = (0..self.arrays.len()).filter(|&array| self.may_have_only_copy(array, get_token(array)));
-        arrays.map(|array| self.sectors.get_body_count(array) as u64).sum()
+        arrays.map(|array| self.count_bodies(array) as u64).sum()
     }
 
     /// Returns true if every value in memory may be dropped now. Otherwise, drain `poll_command`, and call it again

@@ -79,6 +79,9 @@ impl<C> VolumeState<C> {
             let key = target.entry;
             let is_discard = target.is_discard;
             has_discard |= is_discard;
+            if is_discard && self.sectors[key].has_body() {
+                self.arrays[array].open_discard_tokens.push_back(position.token);
+            }
             let content = target.body.take().map_or(SectorContent::Discarded, SectorContent::Written);
             let content = imported_content.take().unwrap_or(content);
             let value = SectorValue { version, content };

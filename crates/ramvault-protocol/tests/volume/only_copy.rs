@@ -323,3 +323,54 @@ fn the_offer_has_every_value_beneath_open_writes() {
         }
     }
 }
+
+/// Returns a signer whose only body lies beneath an open discard, with the discard's sector and array.
+fn open_discard_of_only_body(write_routing: WriteRouting) -> (Simulation, usize, u64, usize) {
+    let mut simulation =
+        Simulation::new(64, 2, 16, VolumeConfig { write_routing, ..VolumeConfig::default() });
+    let (owner, sector) = (simulation.attach_signer(), simulation.find_sectors(0)[0]);
+    let array = if write_routing == WriteRouting::AlwaysDirect { 0 } else { CACHE };
+    simulation.commit_writes(owner, [sector]);
+    simulation.submit(owner, Operation::Write(SectorWrite { sector, body: None, expected_version: None }));
+    simulation.run_confirmations(owner);
+    assert_eq!(simulation.signers[owner].connections[array].ordered_commands.len(), 1);
+    (simulation, owner, sector, array)
+}
+
+#[test]
+fn the_offer_has_the_value_beneath_an_open_discard() {
+    for write_routing in [WriteRouting::AlwaysDirect, WriteRouting::Automatic] {
+        let (mut simulation, owner, sector, array) = open_discard_of_only_body(write_routing);
+        let cell_count = simulation.arrays[array].cells.len() as u32;
+        simulation.seal_array(owner, array, 0, 0..cell_count);
+        let (successor, lost_sectors) = simulation.verify_successor();
+        assert_eq!(lost_sectors, [sector]);
+        simulation.read(owner, sector);
+        simulation.run_all_arrays(owner);
+        let copies = simulation.signers[owner].state.take_unrestored_copies();
+        simulation.submit(successor, Operation::OfferCopies { copies, mode: OfferMode::Restore });
+        simulation.run_all_arrays(successor);
+        assert_eq!(simulation.verify_successor().1, [], "{write_routing:?}");
+    }
+}
+
+#[test]
+fn a_close_waits_for_the_array_of_an_open_discard() {
+    for write_routing in [WriteRouting::AlwaysDirect, WriteRouting::Automatic] {
+        let (mut simulation, owner, ..) = open_discard_of_only_body(write_routing);
+        assert!(!may_drop_values(&mut simulation, owner, &[1]), "{write_routing:?}");
+        assert_eq!(get_only_copy_count(&simulation, owner), 1);
+        assert!(may_drop_values(&mut simulation, owner, &[0, 1, CACHE]));
+    }
+}
+
+#[test]
+fn a_fenced_signer_finishes_an_open_discard_in_a_home_that_it_still_owns() {
+    let (mut simulation, owner, ..) = open_discard_of_only_body(WriteRouting::AlwaysDirect);
+    fence_beside_silent_home(&mut simulation, owner);
+    let cell_count = simulation.arrays[0].cells.len() as u32;
+    simulation.seal_array(owner, 0, 0, 0..cell_count);
+    assert_eq!(get_only_copy_count(&simulation, owner), 1);
+    assert!(may_drop_values(&mut simulation, owner, &[0]));
+    assert_eq!(simulation.verify_successor().1, []);
+}
