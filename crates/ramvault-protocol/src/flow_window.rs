@@ -1,8 +1,8 @@
 //! The congestion control of every bulk transfer (`journal/flow-control.md`).
 //!
-//! The window grows until the mean latency exceeds a target above the path's unloaded latency. It then falls to less
-//! than the delivery rate times that latency, which empties the queue, so the next round measures the unloaded
-//! latency again. That is a mean and not a minimum, because on a path with jitter the minimum is an outlier.
+//! The window grows until the median latency exceeds a target above the path's unloaded latency, the base. It then
+//! drains the queue for one round, which measures the base again, and continues at the delivery rate times the base.
+//! The base is a median and not a minimum, because on a path with jitter the minimum is an outlier.
 
 #[cfg(test)]
 mod tests;
@@ -11,25 +11,29 @@ use std::time::Duration;
 
 use crate::Timestamp;
 
-/// The queue delay that is allowed, as a fraction of the unloaded latency.
+/// The queue delay that is allowed, as a fraction of the base.
 const QUEUE_DELAY_RATIO: f64 = 0.5;
 /// The queue delay that is allowed on any path.
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
-/// The window after a decrease, as a fraction of the delivery rate times the unloaded latency.
-const DRAIN_RATIO: f64 = 0.85;
-/// A round has at least this many samples, except at the start.
-const MIN_ROUND_SAMPLE_COUNT: u32 = 4;
-/// A sample counts as at most this many targets, so that a few stalled requests do not decide a round.
-const MAX_SAMPLE_RATIO: u32 = 3;
-/// The mean latency of an unloaded path exceeds its minimum by at most this many times its jitter.
+/// The window while it drains, as a fraction of the delivery rate times the base.
+const DRAIN_RATIO: f64 = 0.5;
+/// The weights of a drain's latency in the base. A rise is slower, because it may be the queue of another flow.
+const BASE_RISE_WEIGHT: f64 = 0.25;
+const BASE_FALL_WEIGHT: f64 = 0.5;
+/// The base exceeds the lowest latency by at most this many times the jitter, plus `MIN_QUEUE_DELAY`. Otherwise flows
+/// that measure each other's queue would raise their targets without end.
 const JITTER_FACTOR: u32 = 3;
-/// After this many successive rounds above the target with the smallest window, the path counts as changed.
-const PATH_CHANGE_ROUND_COUNT: u32 = 4;
+/// The samples of a round, after the start.
+const MIN_SAMPLE_COUNT: usize = 4;
+const MAX_SAMPLE_COUNT: usize = 256;
+/// After this many samples above the target with the smallest window, the path counts as longer. Flows with a higher
+/// target drain within that time, and so reveal a queue of theirs.
+const PATH_CHANGE_SAMPLE_COUNT: usize = 64;
 
 /// Sizes are in a unit of the caller's choice, such as bytes, sectors or requests.
 #[derive(Clone, Copy, Debug)]
 pub struct FlowLimits {
-    /// The smallest window, and the unit of its growth. Usually one request.
+    /// The smallest window, which also scales its growth. Usually one request.
     pub min_size: usize,
     pub initial_size: usize,
     pub max_size: usize,
@@ -37,32 +41,84 @@ pub struct FlowLimits {
     pub max_queue_delay: Duration,
 }
 
-/// The samples of the requests that were sent since the window last changed.
+#[derive(Clone, Copy)]
+enum Phase {
+    /// The window doubles in each round.
+    Start,
+    Growth {
+        round_count: u32,
+    },
+    Drain {
+        previous_size: f64,
+        queued_latency: Duration,
+    },
+}
+
+/// The samples of the requests that were sent since the window was last set.
 #[derive(Default)]
 struct Round {
     start_time: Option<Timestamp>,
-    sample_count: u32,
+    latencies: Vec<Duration>,
     sampled_amount: usize,
-    latency_sum: Duration,
     /// Amount times seconds in flight, of all deliveries.
     occupancy: f64,
+}
+
+/// What the samples show of the path.
+struct PathEstimate {
+    base_latency: Duration,
+    min_latency: Duration,
+    /// The mean distance of a latency from the previous round's median. A standing queue adds little to it.
+    jitter: Duration,
+    last_median: Duration,
+    /// The number and the lowest of the successive samples above the target with the smallest window.
+    starved_samples: Option<(usize, Duration)>,
+}
+
+impl PathEstimate {
+    fn update_jitter(&mut self, latencies: &[Duration], median: Duration) {
+        let distances = latencies.iter().map(|latency| latency.abs_diff(self.last_median).min(median));
+        self.jitter = (self.jitter * 3 + distances.sum::<Duration>() / latencies.len() as u32) / 4;
+    }
+
+    fn update_base_latency(&mut self, drain_latency: Duration) {
+        let latency = drain_latency.min(self.min_latency + MIN_QUEUE_DELAY + self.jitter * JITTER_FACTOR);
+        let weight = if latency > self.base_latency { BASE_RISE_WEIGHT } else { BASE_FALL_WEIGHT };
+        self.base_latency = self.base_latency.mul_f64(1.0 - weight) + latency.mul_f64(weight);
+    }
+
+    /// `latencies` are ascending.
+    fn detect_longer_path(&mut self, latencies: &[Duration], is_starved: bool) {
+        let (count, lowest) = self.starved_samples.take().unwrap_or((0, Duration::MAX));
+        let (count, lowest) = (count + latencies.len(), lowest.min(latencies[0]));
+        if is_starved && count >= PATH_CHANGE_SAMPLE_COUNT {
+            (self.min_latency, self.base_latency) = (lowest, self.base_latency.max(lowest));
+        } else if is_starved {
+            self.starved_samples = Some((count, lowest));
+        }
+    }
+
+    fn get_target_latency(&self, max_queue_delay: Duration) -> Duration {
+        let target = self.base_latency + self.base_latency.mul_f64(QUEUE_DELAY_RATIO).max(MIN_QUEUE_DELAY);
+        target.min(self.min_latency.saturating_add(max_queue_delay))
+    }
+
+    /// The fraction of a window with `latency` that was not queued.
+    fn get_unqueued_ratio(&self, latency: Duration) -> f64 {
+        self.base_latency.div_duration_f64(latency).min(1.0)
+    }
 }
 
 /// How much of a bulk transfer may be in flight. The caller counts what is open, and reports each reply.
 pub struct FlowWindow {
     limits: FlowLimits,
-    size: usize,
+    size: f64,
+    phase: Phase,
     round: Round,
-    /// The rounds of growth since the last decrease, or `None` before the first.
-    growth_round_count: Option<usize>,
-    /// The successive rounds above the target with the smallest window.
-    starved_round_count: u32,
-    /// The mean latency without a queue, or `None` in the first round.
-    base_latency: Option<Duration>,
-    min_latency: Duration,
-    /// The mean difference between successive latencies. A standing queue adds little to it.
-    jitter: Duration,
-    last_latency: Option<Duration>,
+    /// `None` in the first round.
+    path: Option<PathEstimate>,
+    /// Whether the last round exceeded the target. The second in a row starts a drain, so jitter rarely does.
+    was_queued: bool,
     /// The time of the last delivery, or of the last decrease for a timeout.
     progress_time: Timestamp,
 }
@@ -73,28 +129,23 @@ impl FlowWindow {
         let limits = FlowLimits { min_size, max_size: limits.max_size.max(min_size), ..limits };
         Self {
             limits,
-            size: limits.initial_size.clamp(limits.min_size, limits.max_size),
+            size: limits.initial_size.clamp(limits.min_size, limits.max_size) as f64,
+            phase: Phase::Start,
             round: Round::default(),
-            growth_round_count: None,
-            starved_round_count: 0,
-            base_latency: None,
-            min_latency: Duration::MAX,
-            jitter: Duration::ZERO,
-            last_latency: None,
+            path: None,
+            was_queued: false,
             progress_time: Timestamp::ZERO,
         }
     }
 
     /// The amount that may be in flight.
     pub fn get_size(&self) -> usize {
-        self.size
+        self.size as usize
     }
 
-    /// The mean latency above which the window shrinks, or `None` before the first round has ended.
+    /// The median latency above which the window shrinks, or `None` before the first round has ended.
     pub fn get_target_latency(&self) -> Option<Duration> {
-        let base_latency = self.base_latency?;
-        let target = base_latency + base_latency.mul_f64(QUEUE_DELAY_RATIO).max(MIN_QUEUE_DELAY);
-        Some(target.min(self.min_latency.saturating_add(self.limits.max_queue_delay)))
+        self.path.as_ref().map(|path| path.get_target_latency(self.limits.max_queue_delay))
     }
 
     /// Takes the reply to a request for `amount`, which was sent `latency` before `now`. Omit a repeated request,
@@ -104,76 +155,84 @@ impl FlowWindow {
         let start_time = *self.round.start_time.get_or_insert(send_time);
         self.progress_time = now;
         self.round.occupancy += amount as f64 * latency.as_secs_f64();
-        self.min_latency = self.min_latency.min(latency);
-        let max_latency = self.get_target_latency().filter(|_| self.starved_round_count == 0);
-        let latency = max_latency.map_or(latency, |target| latency.min(target * MAX_SAMPLE_RATIO));
-        if let Some(last_latency) = self.last_latency.replace(latency) {
-            self.jitter = (self.jitter * 15 + last_latency.abs_diff(latency)) / 16;
-        }
         if send_time < start_time {
             return;
         }
-        self.round.sample_count += 1;
+        self.round.latencies.push(latency);
         self.round.sampled_amount += amount;
-        self.round.latency_sum += latency;
-        if 2 * self.round.sampled_amount >= self.size
-            && (self.round.sample_count >= MIN_ROUND_SAMPLE_COUNT || self.growth_round_count.is_none())
+        let sample_count = self.round.latencies.len();
+        let has_enough_samples = sample_count >= MIN_SAMPLE_COUNT || matches!(self.phase, Phase::Start);
+        if (has_enough_samples && 2 * self.round.sampled_amount >= self.get_size())
+            || sample_count == MAX_SAMPLE_COUNT
         {
-            self.finish_round(now, now.saturating_sub(start_time));
+            let size = self.finish_round(now.saturating_sub(start_time));
+            self.start_round(now, size);
         }
     }
 
     /// Call when a request has timed out. The window halves unless other replies arrive, so random loss does not shrink it.
     pub fn record_timeout(&mut self, now: Timestamp) {
         let target = self.get_target_latency().unwrap_or(self.limits.max_queue_delay);
-        if now.saturating_sub(self.progress_time) > 2 * target {
+        if now.saturating_sub(self.progress_time) > target.saturating_mul(2) {
             self.progress_time = now;
-            self.start_round(now, self.size / 2);
-        }
-    }
-
-    fn finish_round(&mut self, now: Timestamp, duration: Duration) {
-        let latency = self.round.latency_sum / self.round.sample_count;
-        let base_latency = self.update_base_latency(latency);
-        let size = if self.get_target_latency().is_some_and(|target| latency > target) {
-            self.starved_round_count += u32::from(self.size == self.limits.min_size);
-            self.growth_round_count = Some(0);
-            let ratio = DRAIN_RATIO * base_latency.div_duration_f64(latency).min(1.0);
-            (self.size as f64 * ratio.max(0.5)) as usize
-        } else {
-            self.starved_round_count = 0;
-            // A window that the caller does not fill has not been tested.
-            let is_filled = 3.0 * self.round.occupancy >= self.size as f64 * duration.as_secs_f64();
-            self.size + self.advance_growth() * usize::from(is_filled)
-        };
-        self.start_round(now, size);
-    }
-
-    /// Flows that share a queue decrease together and then grow by equal steps, so their windows converge.
-    fn advance_growth(&mut self) -> usize {
-        let Some(round_count) = &mut self.growth_round_count else { return self.size };
-        *round_count += 1;
-        round_count.saturating_mul(self.limits.min_size).min(self.size.div_ceil(4))
-    }
-
-    fn update_base_latency(&mut self, latency: Duration) -> Duration {
-        if self.starved_round_count >= PATH_CHANGE_ROUND_COUNT {
-            (self.base_latency, self.min_latency, self.growth_round_count) = (None, latency, None);
-        }
-        let base_latency = match self.base_latency {
-            None => latency,
-            // The queue of other flows must not count as the path, or each flow would raise the others' targets.
-            Some(base_latency) if self.growth_round_count == Some(0) => {
-                let max_latency = self.min_latency + MIN_QUEUE_DELAY + self.jitter * JITTER_FACTOR;
-                (base_latency + latency.min(max_latency)) / 2
+            if let Phase::Drain { .. } = self.phase {
+                self.phase = Phase::Growth { round_count: 0 };
             }
-            Some(base_latency) => base_latency,
-        };
-        *self.base_latency.insert(base_latency)
+            self.start_round(now, self.size / 2.0);
+        }
     }
 
-    fn start_round(&mut self, now: Timestamp, size: usize) {
-        self.size = size.clamp(self.limits.min_size, self.limits.max_size);
+    /// Returns the next size.
+    fn finish_round(&mut self, duration: Duration) -> f64 {
+        let Self { limits, size, .. } = *self;
+        let latencies = &mut self.round.latencies;
+        latencies.sort_unstable();
+        let median = (latencies[latencies.len() / 2] + latencies[(latencies.len() - 1) / 2]) / 2;
+        let path = self.path.get_or_insert(PathEstimate {
+            base_latency: median,
+            min_latency: median,
+            jitter: Duration::ZERO,
+            last_median: median,
+            starved_samples: None,
+        });
+        path.min_latency = path.min_latency.min(latencies[0]);
+        // The first two rounds of a cycle differ from their predecessors by the window's own queue.
+        if !matches!(self.phase, Phase::Drain { .. } | Phase::Growth { round_count: 0 }) {
+            path.update_jitter(latencies, median);
+        }
+        path.last_median = median;
+        let is_queued = median > path.get_target_latency(limits.max_queue_delay);
+        path.detect_longer_path(latencies, is_queued && size < 2.0 * limits.min_size as f64);
+
+        let was_queued = std::mem::take(&mut self.was_queued);
+        match &mut self.phase {
+            &mut Phase::Drain { previous_size, queued_latency } => {
+                path.update_base_latency(median);
+                self.phase = Phase::Growth { round_count: 0 };
+                previous_size * path.get_unqueued_ratio(queued_latency).max(0.5)
+            }
+            _ if is_queued && was_queued => {
+                self.phase = Phase::Drain { previous_size: size, queued_latency: median };
+                size * DRAIN_RATIO * path.get_unqueued_ratio(median)
+            }
+            _ if is_queued => {
+                self.was_queued = true;
+                size
+            }
+            // A window that the caller does not fill has not been tested.
+            _ if 3.0 * self.round.occupancy < size * duration.as_secs_f64() => size,
+            Phase::Start => 2.0 * size,
+            // The steps grow, so any path soon fills. A smaller window gains a larger fraction, so flows converge.
+            Phase::Growth { round_count } => {
+                *round_count = round_count.saturating_add(1);
+                size + (f64::from(*round_count) * (size * limits.min_size as f64).sqrt() / 8.0)
+                    .min(size / 4.0)
+            }
+        }
+    }
+
+    fn start_round(&mut self, now: Timestamp, size: f64) {
+        self.size = size.clamp(self.limits.min_size as f64, self.limits.max_size as f64);
         self.round = Round { start_time: Some(now), ..Round::default() };
     }
 }

@@ -130,9 +130,9 @@ fn one_flow_fills_any_path_with_a_queue_below_the_round_trip() {
     for sectors_per_ms in [MBIT_10, MBIT_100, GBIT_5] {
         for round_trip_ms in [0.2, 2.0, 10.0, 50.0] {
             let report = Model::new(1, 0).run_path(create_path(sectors_per_ms, round_trip_ms, 0.0), 30.0);
-            let max_queue_ms = round_trip_ms.max(1.0) + 2.0 * LIMITS.min_size as f64 / sectors_per_ms;
+            let max_queue_ms = f64::max(round_trip_ms, 1.0) + LIMITS.min_size as f64 / sectors_per_ms;
             assert!(
-                report.utilization > 0.8 && report.queue_ms < max_queue_ms,
+                report.utilization > 0.75 && report.queue_ms < max_queue_ms,
                 "{round_trip_ms} ms: {report:?}"
             );
         }
@@ -140,7 +140,103 @@ fn one_flow_fills_any_path_with_a_queue_below_the_round_trip() {
 }
 
 #[test]
-fn three_flows_share_a_link() {
-    let report = Model::new(3, 0).run_path(create_path(GBIT_5, 2.0, 1.0), 30.0);
-    assert!(report.utilization > 0.9 && report.min_share > 0.6, "{report:?}");
+fn jitter_does_not_starve_the_window() {
+    for (jitter_ms, source_count, is_ordered) in
+        [(1.0, 10, true), (4.0, 10, true), (4.0, 1, false), (10.0, 10, false)]
+    {
+        let path = Path { source_count, is_ordered, ..create_path(GBIT_5, 2.0, jitter_ms) };
+        for seed in 0..4 {
+            let report = Model::new(1, seed).run_path(path, 30.0);
+            assert!(report.utilization > 0.6 && report.queue_ms < 4.0 * jitter_ms, "{path:?}: {report:?}");
+        }
+    }
+}
+
+/// Each later flow first measures the queue of the others as its base.
+#[test]
+fn flows_that_start_at_different_times_share_the_link_and_do_not_raise_the_queue() {
+    for (sectors_per_ms, jitter_ms, max_queue_ms) in
+        [(GBIT_5, 0.0, 10.0), (GBIT_5, 1.0, 12.0), (MBIT_100, 0.1, 30.0)]
+    {
+        let (mut model, path) = (Model::new(0, 0), create_path(sectors_per_ms, 10.0, jitter_ms));
+        for _ in 0..8 {
+            model.add_flow();
+            model.run_path(path, 1.0);
+        }
+        model.run_path(path, 20.0);
+        let report = model.run_path(path, 20.0);
+        assert!(
+            report.utilization > 0.9 && report.min_share > 0.4 && report.queue_ms < max_queue_ms,
+            "{path:?}: {report:?}"
+        );
+    }
+}
+
+#[test]
+fn a_thousand_flows_keep_a_bounded_queue() {
+    let (mut model, path) = (Model::new(1_000, 0), create_path(GBIT_5, 2.0, 0.5));
+    model.run_path(path, 30.0);
+    let report = model.run_path(path, 10.0);
+    // Their smallest windows alone take this long.
+    let min_queue_ms = 1_000.0 * LIMITS.min_size as f64 / GBIT_5;
+    assert!(report.min_share > 0.2 && report.queue_ms < 4.0 * min_queue_ms, "{report:?}");
+}
+
+#[test]
+fn the_window_follows_a_change_of_the_path() {
+    let paths = [(GBIT_5, 20.0, 0.0, 20.0), (GBIT_5, 2.0, 4.0, 8.0), (MBIT_100, 2.0, 0.0, 3.0)];
+    for (sectors_per_ms, round_trip_ms, jitter_ms, max_queue_ms) in paths {
+        let near_path = (create_path(GBIT_5, 2.0, 0.0), 2.0);
+        let mut model = Model::new(1, 0);
+        for (path, max_queue_ms) in
+            [near_path, (create_path(sectors_per_ms, round_trip_ms, jitter_ms), max_queue_ms), near_path]
+        {
+            model.run_path(path, 5.0);
+            let report = model.run_path(path, 5.0);
+            assert!(report.utilization > 0.75 && report.queue_ms < max_queue_ms, "{path:?}: {report:?}");
+        }
+    }
+}
+
+/// The stalled requests occupy the window, which is not larger for them, so the link is not filled.
+#[test]
+fn a_source_that_stalls_a_third_of_the_requests_does_not_collapse_the_window() {
+    let report = Model::new(1, 0).run_path(Path { stall_ratio: 0.3, ..create_path(GBIT_5, 2.0, 0.3) }, 30.0);
+    assert!(report.utilization > 0.15, "{report:?}");
+}
+
+/// Delivers `open_size` every 10 ms, in requests of the smallest size, and returns the time after the last.
+fn deliver_rounds(
+    window: &mut FlowWindow,
+    round_count: u32,
+    open_size: impl Fn(&FlowWindow) -> usize,
+) -> Timestamp {
+    let latency = Duration::from_millis(10);
+    for round in 1..=round_count {
+        (0..open_size(window) / LIMITS.min_size)
+            .for_each(|_| window.record_delivery(latency * round, latency, LIMITS.min_size));
+    }
+    latency * round_count
+}
+
+#[test]
+fn the_window_doubles_per_round_trip_but_only_while_it_is_filled() {
+    let mut window = FlowWindow::new(LIMITS);
+    deliver_rounds(&mut window, 5, FlowWindow::get_size);
+    assert_eq!(window.get_size(), LIMITS.initial_size << 5);
+
+    let mut window = FlowWindow::new(LIMITS);
+    deliver_rounds(&mut window, 1_000, |_| LIMITS.initial_size);
+    assert!(window.get_size() <= 8 * LIMITS.initial_size, "{}", window.get_size());
+}
+
+#[test]
+fn timeouts_halve_the_window_only_while_nothing_arrives() {
+    let mut window = FlowWindow::new(LIMITS);
+    let now = deliver_rounds(&mut window, 2, FlowWindow::get_size);
+    let sizes = [20, 40, 41, 80, 120, 160, 200].map(|delay_ms| {
+        window.record_timeout(now + Duration::from_millis(delay_ms));
+        window.get_size()
+    });
+    assert_eq!(sizes, [128, 64, 64, 32, 16, 8, 8]);
 }
