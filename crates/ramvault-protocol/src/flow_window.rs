@@ -151,7 +151,18 @@ impl FlowWindow {
     /// Takes the reply to a request for `amount`, which was sent `latency` before `now`. Omit a repeated request,
     /// whose latency is ambiguous.
     pub fn record_delivery(&mut self, now: Timestamp, latency: Duration, amount: usize) {
-        let send_time = now.saturating_sub(latency);
+        self.record_past_delivery(now, now, latency, amount);
+    }
+
+    /// Like `record_delivery`, for a caller that learns of a reply only after its `delivery_time`.
+    pub fn record_past_delivery(
+        &mut self,
+        now: Timestamp,
+        delivery_time: Timestamp,
+        latency: Duration,
+        amount: usize,
+    ) {
+        let send_time = delivery_time.saturating_sub(latency);
         let start_time = *self.round.start_time.get_or_insert(send_time);
         self.progress_time = now;
         self.round.occupancy += amount as f64 * latency.as_secs_f64();
@@ -165,7 +176,7 @@ impl FlowWindow {
         if (has_enough_samples && 2 * self.round.sampled_amount >= self.get_size())
             || sample_count == MAX_SAMPLE_COUNT
         {
-            let size = self.finish_round(now.saturating_sub(start_time));
+            let size = self.finish_round(delivery_time.saturating_sub(start_time));
             self.start_round(now, size);
         }
     }
