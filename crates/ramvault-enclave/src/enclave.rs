@@ -6,7 +6,7 @@ mod notices;
 use std::sync::Arc;
 
 use ramvault_channel::{BootKey, Evidence, MAX_QUOTE_BYTES};
-use ramvault_protocol::{ArrayId, DomainId, Genesis, NodeKey, Timestamp};
+use ramvault_protocol::{ArrayId, CatchUpBudget, DomainId, Genesis, NodeKey, Timestamp};
 use ramvault_transport::{Transport, get_lane};
 
 use crate::acceptor::Acceptor;
@@ -26,6 +26,7 @@ pub(crate) struct Enclave {
     domain: Option<DomainId>,
     supports_join_leases: bool,
     members: MemberTable,
+    catch_up_budget: CatchUpBudget,
     /// See [`Request::GetBootKey`].
     boot_member_key: Option<NodeKey>,
     /// Set by the host, or else by the first assignment.
@@ -60,6 +61,7 @@ impl Enclave {
             domain: None,
             supports_join_leases: false,
             members: MemberTable::default(),
+            catch_up_budget: CatchUpBudget::default(),
             boot_member_key: None,
             lane_count: None,
             lanes: Vec::new(),

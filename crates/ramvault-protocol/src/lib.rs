@@ -43,8 +43,9 @@ pub use lease::Lease;
 pub use lifecycle::{Lifecycle, LifecycleHistory, VolumeId};
 pub use limits::{Cap, Limits};
 pub use member::{
-    CellLayout, Counters, LeaveRefusal, Member, MemberConfig, MemberSetup, MemberStatus, MemoryPlan,
-    PrefillKind, PrefillStage, PrefillStatus, RefillMode, Role, SetupError, TableMemory, UNATTAINABLE_MARGIN,
+    CatchUpBudget, CellLayout, Counters, LeaveRefusal, Member, MemberConfig, MemberSetup, MemberStatus,
+    MemoryPlan, PrefillKind, PrefillStage, PrefillStatus, RefillMode, Role, SetupError, TableMemory,
+    UNATTAINABLE_MARGIN,
 };
 #[cfg(feature = "inspection")]
 pub use member::{HeldShard, ShardLocation};

@@ -41,6 +41,7 @@ impl Enclave {
             MemberSetup { genesis: genesis.clone(), identity, slot, memory, seed, config: member_config };
         let mut service = Service::new(setup, policy, now).map_err(create_error)?;
         service.set_lease_support(self.supports_join_leases);
+        service.get_member_mut().set_catch_up_budget(self.catch_up_budget.clone());
         self.domain.into_iter().for_each(|domain| service.get_member_mut().set_domain(now, domain));
         table_range.metadata_addresses = service.get_member().list_metadata_addresses();
         let profile = MemberProfile {

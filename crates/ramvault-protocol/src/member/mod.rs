@@ -26,7 +26,7 @@ pub use self::config::{MemberConfig, RefillMode};
 pub(crate) use self::evidence::Shortage;
 use self::membership::Membership;
 use self::recovery::Recovery;
-pub use self::recovery::{PrefillKind, PrefillStage, PrefillStatus};
+pub use self::recovery::{CatchUpBudget, PrefillKind, PrefillStage, PrefillStatus};
 use self::replication::{Replication, Sequence};
 use self::seal::Seal;
 pub use self::seal::{LeaveRefusal, UNATTAINABLE_MARGIN};

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::catch_up_pipeline::{Estimate, Pipeline};
 use super::partial_catch_up::UnknownSectorLists;
 use crate::backoff::{compute_backoff, find_earliest, is_due};
 use crate::gather::{Resolution, choose_header, decode_version, encode_resolution, is_header_verified};
@@ -48,21 +49,76 @@ impl Reply {
     }
 }
 
-struct Request {
-    request_id: u64,
+/// A request for the log range `(after, until]`.
+pub(super) struct Request {
+    pub request_id: u64,
+    pub after: Version,
+    pub until: Version,
+    pub send_time: Timestamp,
+    /// When it became the first part of the gap.
     started: Timestamp,
+    /// Whether it was sent again or to further peers, which makes its latency ambiguous.
+    pub is_repeated: bool,
     /// When the member first asked for partial logs.
     partial_start_time: Option<Timestamp>,
-    asked: SlotSet,
+    pub asked: SlotSet,
+    /// The peers of the first attempt that have answered neither this request nor a later one.
+    pub awaited: SlotSet,
     /// The members that were refilling when they got the request.
     declined: SlotSet,
-    replies: Vec<Reply>,
+    pub replies: Vec<Reply>,
     partial_replies: Vec<Reply>,
     /// The probe that followed the last attempt.
     tracker: RequestTracker,
 }
 
 impl Request {
+    pub fn new(request_id: u64, after: Version, until: Version, now: Timestamp) -> Box<Self> {
+        Box::new(Self {
+            request_id,
+            after,
+            until,
+            send_time: now,
+            started: now,
+            is_repeated: false,
+            partial_start_time: None,
+            asked: SlotSet::default(),
+            awaited: SlotSet::default(),
+            declined: SlotSet::default(),
+            replies: Vec::new(),
+            partial_replies: Vec::new(),
+            tracker: RequestTracker::default(),
+        })
+    }
+
+    pub fn create_body(&self) -> Body {
+        Body::CatchUp { request_id: self.request_id, after: self.after, until: self.until }
+    }
+
+    /// Replaces the earlier reply of the same peer.
+    pub fn add_reply(
+        &mut self,
+        now: Timestamp,
+        reply: Reply,
+        estimate: Option<&mut Estimate>,
+        decode_quorum: usize,
+    ) {
+        let earlier_count = self.iter_listing_replies().count();
+        let replies =
+            if reply.unknown_through.is_some() { &mut self.partial_replies } else { &mut self.replies };
+        replies.retain(|earlier| earlier.from != reply.from);
+        replies.push(reply);
+        if let Some(estimate) = estimate
+            && (earlier_count + 1, self.iter_listing_replies().count()) == (decode_quorum, decode_quorum)
+        {
+            estimate.measure_part(now, self);
+        }
+    }
+
+    pub fn iter_listing_replies(&self) -> impl Iterator<Item = &Reply> {
+        self.replies.iter().filter(|reply| reply.through > self.after)
+    }
+
     fn get_answered_slots(&self) -> SlotSet {
         self.replies.iter().map(|reply| reply.from).collect()
     }
@@ -101,7 +157,9 @@ pub(super) struct CatchUp {
     /// The start of the range that the deadline and the request refer to.
     after: Version,
     /// Boxed, because an inline `None` can keep stale stack bytes, and so a fragment of a shard.
-    request: Option<Box<Request>>,
+    pub request: Option<Box<Request>>,
+    /// Set from the first full reply to the end of a gap.
+    pub pipeline: Option<Box<Pipeline>>,
     attempt_count: u32,
     /// The attempts at the same range in earlier segments, so that frequent seals do not postpone its end for ever.
     earlier_attempt_count: u32,
@@ -122,8 +180,10 @@ pub(super) struct CatchUp {
 
 impl CatchUp {
     pub fn restart(&mut self) {
+        self.pipeline.iter_mut().for_each(|pipeline| pipeline.clear_parts());
         *self = Self {
             after: self.after,
+            pipeline: self.pipeline.take(),
             suppliers: self.suppliers,
             earlier_attempt_count: self.count_attempts(),
             ..Self::default()
@@ -140,7 +200,9 @@ impl CatchUp {
 
     #[cfg(feature = "inspection")]
     pub fn iter_replies(&self) -> impl Iterator<Item = &Reply> {
-        self.request.iter().flat_map(|request| request.replies.iter().chain(&request.partial_replies))
+        let later_requests = self.pipeline.iter().flat_map(|pipeline| pipeline.iter_requests());
+        let requests = self.request.as_deref().into_iter().chain(later_requests);
+        requests.flat_map(|request| request.replies.iter().chain(&request.partial_replies))
     }
 }
 
@@ -188,6 +250,7 @@ impl Member {
         let need = self.find_need();
         let start_time = need.map(|need| self.find_start_time(need));
         let first_unprotected = self.sequence.find_first_unprotected();
+        let timeout = self.get_catch_up_timeout();
         let catch_up = &mut self.recovery.catch_up;
         if need.is_none_or(|need| need.after != catch_up.after) {
             catch_up.after = need.map_or(Version(0), |need| need.after);
@@ -195,8 +258,17 @@ impl Member {
             catch_up.earlier_attempt_count = 0;
         }
         if need.is_none_or(|need| need.is_for_spares) {
-            catch_up.suppliers = SlotSet::default();
+            (catch_up.suppliers, catch_up.pipeline) = (SlotSet::default(), None);
             catch_up.unknown_sector_lists.clear();
+        }
+        if let Some(mut request) =
+            catch_up.pipeline.as_mut().and_then(|pipeline| pipeline.take_part(catch_up.after))
+        {
+            // Each buffered part is decoded in a step of its own, so that the owner's messages can pass.
+            let is_buffered = request.replies.len() >= self.geometry.decode_quorum();
+            catch_up.deadline = Some(if is_buffered { self.now } else { self.now + timeout });
+            request.started = self.now;
+            (catch_up.request, catch_up.attempt_count) = (Some(request), 1);
         }
         // The gap may turn out longer, or the writer may give it up, after the timer was set.
         catch_up.deadline = match catch_up.request {
@@ -214,6 +286,14 @@ impl Member {
         self.schedule_catch_up();
         if self.recovery.catch_up.request.is_none() {
             self.request_log_range();
+        } else {
+            self.fill_pipeline();
+        }
+    }
+
+    fn fill_pipeline(&mut self) {
+        if let Some(need) = self.find_need() {
+            self.request_later_parts(need.until);
         }
     }
 
@@ -230,7 +310,9 @@ impl Member {
             self.expedite_catch_up();
         }
         if is_due(self.recovery.catch_up.deadline, self.now) && !self.store_decodable_prefix() {
-            if self.recovery.catch_up.request.is_some() && self.now < self.recovery.catch_up.retry_hold_until
+            if self.recovery.catch_up.request.is_some()
+                && self.now < self.recovery.catch_up.retry_hold_until
+                && !self.is_first_round_complete()
             {
                 self.recovery.catch_up.deadline = Some(self.recovery.catch_up.retry_hold_until);
                 self.probe_unanswered_peers();
@@ -238,6 +320,15 @@ impl Member {
                 self.request_log_range();
             }
         }
+    }
+
+    /// Returns true if each peer of the first attempt has answered, and further peers exist.
+    fn is_first_round_complete(&self) -> bool {
+        self.recovery.catch_up.request.as_ref().is_some_and(|request| {
+            self.recovery.catch_up.attempt_count == 1
+                && request.asked.len() < self.record.get_occupied_slots().len() - 1
+                && request.asked == request.get_answered_slots()
+        })
     }
 
     fn probe_unanswered_peers(&mut self) {
@@ -279,21 +370,23 @@ impl Member {
 
         // A retry keeps the earlier answers, so that a lossy network still assembles a quorum.
         let request_id = self.create_request_id();
-        let new_request = Request {
-            request_id,
-            started: self.now,
-            partial_start_time: None,
-            asked: SlotSet::default(),
-            declined: SlotSet::default(),
-            replies: Vec::new(),
-            partial_replies: Vec::new(),
-            tracker: RequestTracker::default(),
-        };
-        let mut request = self.recovery.catch_up.request.take().unwrap_or_else(|| Box::new(new_request));
-        request.tracker = RequestTracker::default();
-        let until = self.choose_request_end(need);
-        let body = Body::CatchUp { request_id: request.request_id, after: need.after, until };
-        request.asked = request.asked.union(self.ask_targets(sources, &body));
+        let (mut until, catch_up) = (self.choose_request_end(need), &mut self.recovery.catch_up);
+        let is_repeated = catch_up.request.is_some();
+        match catch_up.pipeline.as_mut().map(|pipeline| &mut pipeline.estimate) {
+            Some(estimate) if is_repeated => estimate.window.record_timeout(self.now),
+            Some(estimate) if estimate.get_part_end(need.after) < need.until => {
+                until = until.min(estimate.get_part_end(need.after))
+            }
+            _ => {}
+        }
+        let mut request =
+            catch_up.request.take().unwrap_or_else(|| Request::new(request_id, need.after, until, self.now));
+        (request.until, request.is_repeated, request.tracker) =
+            (until, is_repeated, RequestTracker::default());
+        request.asked = request.asked.union(self.ask_targets(sources, &request.create_body()));
+        if !is_repeated {
+            request.awaited = request.asked;
+        }
         let refusing_slots = request.list_refusing_slots(need.after);
         let responders = request.get_answered_slots().union(request.declined);
         let is_exhausted = !refusing_slots.is_empty()
@@ -305,13 +398,21 @@ impl Member {
             request.partial_start_time.get_or_insert(self.now);
             refusing_slots.iter().for_each(|slot| self.request_partial_log(slot));
         }
+        self.request_later_parts(need.until);
     }
 
     fn choose_request_end(&self, need: Need) -> Version {
         // Under load, replies that end at the known `commit` never reach the skip barrier that they raise.
         let is_below_barrier = self.sequence.last() < self.sequence.frontier();
         let is_unbounded = is_below_barrier && !need.is_for_spares && self.sequence.find_gap_end().is_none();
-        if is_unbounded { LogPosition::MAX.last } else { need.until }
+        self.get_first_part_limit().min(if is_unbounded { LogPosition::MAX.last } else { need.until })
+    }
+
+    /// A later part is usable only if the frontier stops exactly at its start.
+    fn get_first_part_limit(&self) -> Version {
+        let next_start =
+            self.recovery.catch_up.pipeline.as_ref().and_then(|pipeline| pipeline.get_next_start());
+        next_start.unwrap_or(LogPosition::MAX.last)
     }
 
     /// Returns `None` unless a listed member has a request open for a gap.
@@ -337,15 +438,7 @@ impl Member {
             if suppliers.is_empty() && (need.exceeds_writer_tail() || self.replication.has_deferred_read()) {
                 return all.into();
             }
-            // One peer more than decoding needs hides a slow one. If they lack spares, the rest are asked next.
-            let count = self.geometry.decode_quorum() + 1;
-            let voters = self.guess_responsive_voters().intersection(all);
-            let holders = if suppliers.is_empty() {
-                self.membership.hints().guess_holders(need.after)
-            } else {
-                suppliers.into()
-            };
-            return voters.take_preferring(count, holders).require_count(count, all);
+            return self.choose_holders(need.after);
         };
         let (unasked, unanswered) =
             (all.difference(request.asked), all.difference(request.get_answered_slots()));
@@ -356,6 +449,17 @@ impl Member {
         } else {
             all.into()
         }
+    }
+
+    /// One peer more than decoding needs hides a slow one. If they lack spares, the rest are asked next.
+    pub(super) fn choose_holders(&self, after: Version) -> Targets {
+        let (count, all) = (self.geometry.decode_quorum() + 1, self.get_other_slots());
+        let voters = self.guess_responsive_voters().intersection(all);
+        let mut holders = voters.intersection(self.membership.hints().guess_holders(after));
+        if !self.recovery.catch_up.suppliers.is_empty() {
+            holders = holders.take_preferring(count, self.recovery.catch_up.suppliers.into());
+        }
+        voters.take_preferring(count, holders).require_count(count, all)
     }
 
     pub(in crate::member) fn handle_catch_up(
@@ -438,33 +542,26 @@ impl Member {
             return;
         }
         reply.shards.erase_writes(self.geometry, |sector, version| self.is_obsolete_write(sector, version));
+        self.repeat_overtaken_requests(reply.from, request_id);
         let two_attempts_timeout = self.get_catch_up_timeout() * 3;
         if let Some(request) =
             self.recovery.catch_up.request.as_mut().filter(|request| request.request_id == request_id)
         {
-            let latency = self.now.saturating_sub(request.started);
+            let latency = self.now.saturating_sub(request.send_time);
             // A third attempt that is overdue shows a pause of this member, which says nothing about the path.
             let was_paused = latency > two_attempts_timeout && !was_retry_postponed;
             if request.replies.is_empty() && self.recovery.catch_up.attempt_count <= 2 && !was_paused {
                 self.recovery.catch_up.latency = latency.min(MAX_LATENCY);
             }
-            let replies = if reply.unknown_through.is_some() {
-                &mut request.partial_replies
-            } else {
-                &mut request.replies
-            };
-            replies.retain(|earlier| earlier.from != reply.from);
-            replies.push(reply);
-            let is_first_round_complete = self.recovery.catch_up.attempt_count == 1
-                && request.asked.len() < self.record.get_occupied_slots().len() - 1
-                && request.asked == request.get_answered_slots();
-            if !self.store_decodable_prefix()
-                && is_first_round_complete
-                && self.recovery.catch_up.request.is_some()
-            {
+            let estimate = self.recovery.catch_up.pipeline.as_mut().map(|pipeline| &mut pipeline.estimate);
+            request.add_reply(self.now, reply, estimate, self.geometry.decode_quorum());
+            if !self.store_decodable_prefix() && self.is_first_round_complete() {
                 self.request_log_range();
             }
+        } else {
+            self.add_later_reply(request_id, reply);
         }
+        self.fill_pipeline();
     }
 
     pub(in crate::member) fn handle_catch_up_declined(&mut self, from: Slot, request_id: u64) {
@@ -495,7 +592,10 @@ impl Member {
         let (sources, after) = (self.list_last_sources(is_for_spares), self.recovery.catch_up.after);
         let exhaustion =
             sources.and_then(|slots| ExhaustionProof::find(slots, replies, request.declined, after));
-        let mut through = self.store_entries(replies, LogPosition::MAX.last, exhaustion.as_ref());
+        let mut through = self.store_entries(replies, self.get_first_part_limit(), exhaustion.as_ref());
+        if through > after && !is_for_spares {
+            self.start_pipeline(&request, through);
+        }
         if through <= self.recovery.catch_up.after && !is_for_spares {
             let laggards = replies.iter().filter(|reply| reply.get_held_version(after) <= after);
             let empty_slots = request.declined.union(laggards.map(|reply| reply.from).collect());
@@ -519,6 +619,9 @@ impl Member {
         }
         let suppliers = replies.iter().filter(|reply| reply.through >= through);
         self.recovery.catch_up.suppliers = suppliers.map(|reply| reply.from).collect();
+        if self.recovery.catch_up.attempt_count > 1 {
+            self.widen_later_parts(self.recovery.catch_up.suppliers);
+        }
         self.replication.request_ack();
         // If the writer is cut off from this member, only the peers can raise `stable`.
         if self.is_listed()

@@ -2,6 +2,7 @@
 
 mod background;
 mod catch_up;
+mod catch_up_pipeline;
 mod fetch;
 mod forced_level;
 mod partial_catch_up;
@@ -22,6 +23,7 @@ use ramvault_codec::{ErasureCode, Geometry};
 
 use self::catch_up::CatchUp;
 pub(super) use self::catch_up::Reply as CatchUpReply;
+pub use self::catch_up_pipeline::CatchUpBudget;
 use self::fetch::GatherTask;
 pub(super) use self::partial_catch_up::UnknownSectorLists;
 use self::prefill::Prefill;
@@ -40,6 +42,7 @@ use crate::{Identity, NodeKey, Record, SectorIndex, SlotSet, Timestamp, Version}
 pub(super) struct Recovery {
     code: ErasureCode,
     catch_up: CatchUp,
+    catch_up_budget: CatchUpBudget,
     /// The requests of other enclaves for cells, oldest first.
     queued_requests: VecDeque<(Identity, Body)>,
     gathers: Vec<GatherTask>,
@@ -66,6 +69,7 @@ impl Recovery {
         Self {
             code: ErasureCode::new(geometry),
             catch_up: CatchUp::default(),
+            catch_up_budget: CatchUpBudget::default(),
             queued_requests: VecDeque::new(),
             gathers: Vec::new(),
             fetch_latency: Duration::ZERO,
