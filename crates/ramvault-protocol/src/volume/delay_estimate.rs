@@ -21,6 +21,10 @@ const MIN_BATCH_DURATION: Duration = Duration::from_millis(50);
 const MAX_MARGIN: Duration = Duration::from_secs(1);
 /// No call is refused until calls have really queued for 1 / this of its budget.
 const MAX_EXTRAPOLATION_FACTOR: u32 = 16;
+/// The same for a call that the recent success rate would serve in time, because a lower rate may be a stall.
+const MAX_STALL_EXTRAPOLATION_FACTOR: u32 = 6;
+/// The time constant of that rate.
+const RECENT_RATE_DURATION: Duration = Duration::from_secs(1);
 
 /// What recent calls have measured. The default admits every call.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +35,8 @@ pub struct DelayEstimate {
     pub queue_delay: Duration,
     /// What each open call adds to the latency of a new one.
     pub delay_per_call: Duration,
+    /// The mean time between recent successes, which include those before the backlog.
+    pub success_interval: Duration,
     pub expiry_time: Timestamp,
 }
 
@@ -42,8 +48,11 @@ impl DelayEstimate {
         }
         let slack = timeout.saturating_sub(self.min_latency);
         let budget = slack - (slack - slack / 3).min(MAX_MARGIN);
-        let delay = self.delay_per_call.saturating_mul(open_count.try_into().unwrap_or(u32::MAX));
-        if delay <= budget || self.queue_delay < budget / MAX_EXTRAPOLATION_FACTOR {
+        let open_count = open_count.try_into().unwrap_or(u32::MAX);
+        let delay = self.delay_per_call.saturating_mul(open_count);
+        let may_be_stall = self.success_interval.saturating_mul(open_count) <= budget;
+        let factor = if may_be_stall { MAX_STALL_EXTRAPOLATION_FACTOR } else { MAX_EXTRAPOLATION_FACTOR };
+        if delay <= budget || self.queue_delay < budget / factor {
             return Ok(());
         }
         Err(Overload::Deadline { expected_latency: self.min_latency.saturating_add(delay), timeout })
@@ -74,6 +83,9 @@ pub(super) struct DelayMeter {
     window_start_time: Option<Timestamp>,
     sums: Sums,
     min_latency: Option<Duration>,
+    /// The successes of about the `RECENT_RATE_DURATION` before `update_time`.
+    recent_success_count: f64,
+    update_time: Timestamp,
     /// How long the last call waited for the volume's thread, and how many calls wait now.
     pub input_delay: Duration,
     pub input_count: usize,
@@ -83,6 +95,7 @@ pub(super) struct DelayMeter {
 impl DelayMeter {
     pub fn record_success(&mut self, latency: Duration, open_count: usize) {
         self.min_latency = Some(self.min_latency.map_or(latency, |earlier| earlier.min(latency)));
+        self.recent_success_count += 1.0;
         self.record_sample(latency, open_count);
     }
 
@@ -99,6 +112,8 @@ impl DelayMeter {
 
     /// Call after each batch of inputs.
     pub fn update_estimate(&mut self, now: Timestamp, open_count: usize) -> DelayEstimate {
+        let elapsed = now.saturating_sub(mem::replace(&mut self.update_time, now));
+        self.recent_success_count /= 1.0 + elapsed.div_duration_f64(RECENT_RATE_DURATION);
         let start_time = self.window_start_time.filter(|_| now < self.estimate.expiry_time);
         match start_time {
             Some(_) if self.window.sample_count < WINDOW_SAMPLE_COUNT => {}
@@ -142,6 +157,7 @@ impl DelayMeter {
             min_latency,
             queue_delay,
             delay_per_call: Duration::try_from_secs_f64(seconds_per_call).unwrap_or_default(),
+            success_interval: RECENT_RATE_DURATION.div_f64(self.recent_success_count.max(1.0)),
             expiry_time: now.saturating_add(queue_delay.max(mean_queue_delay).max(MIN_LIFETIME)),
         };
     }

@@ -183,7 +183,7 @@ impl Load {
 
     /// Delays every answer, also those to later requests, until `duration` from now.
     fn stall_link(&mut self, duration: Duration) {
-        self.link_idle_time = self.now + duration;
+        self.link_idle_time = self.link_idle_time.max(self.now) + duration;
         self.events.iter_mut().for_each(|(time, ..)| *time += duration);
     }
 }
@@ -247,6 +247,40 @@ fn a_stall_refuses_no_call_that_can_outlast_it() {
         (0..4_096).for_each(|_| load.submit_call(None));
         error_count += load.run(rate, None, Duration::from_secs(2)).count_errors();
         assert_eq!(error_count, 0, "rate {rate}");
+    }
+}
+
+#[test]
+fn a_stall_that_lets_a_few_answers_through_refuses_no_call() {
+    for (rate, stall_ms) in [(20_000, 400), (20_000, 500), (2_000, 600)] {
+        for (is_reading, round_trip_ms) in [(false, 2), (true, 2), (false, 8), (true, 8)] {
+            let mut load = Load { is_reading, ..Load::start(69_000, round_trip_ms * MILLISECOND) };
+            let mut error_count = load.run(rate, None, 500 * MILLISECOND).count_errors();
+            for _ in 0..3 {
+                for tenths in [6, 1, 1, 1, 1] {
+                    let duration = MILLISECOND * stall_ms * tenths / 10;
+                    load.stall_link(duration);
+                    error_count += load.run(rate, None, duration + 4 * STEP).count_errors();
+                }
+                error_count += load.run(rate, None, 1_500 * MILLISECOND).count_errors();
+            }
+            assert_eq!(
+                error_count, 0,
+                "{rate}/s, stall {stall_ms} ms, is_reading {is_reading}, round trip {round_trip_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_lasting_slowdown_is_refused_like_an_overload() {
+    for capacity in [2_000, 1_000, 600] {
+        let mut load = Load::start(20_000, MILLISECOND);
+        load.run(4_000, None, Duration::from_secs(5));
+        load.service_time = Duration::from_secs(1) / capacity;
+        let tally = load.run(4_000, None, Duration::from_secs(10));
+        assert!(tally.success_count >= capacity * 10 && tally.unknown_count == 0, "{capacity}/s: {tally:?}");
+        assert!(tally.failure_count * 100 < tally.refusal_count, "{capacity}/s: {tally:?}");
     }
 }
 

@@ -1,0 +1,34 @@
+# A stall was taken for an overload
+
+On 13 machines, the signer's traffic stalled for up to 400 ms every 2 s. Two of three runs at 20,000 updates/s refused 150 and 1,486 calls as `Overloaded`, although their timeout was 5 s.
+
+## Schedule
+
+`a_stall_that_lets_a_few_answers_through_refuses_no_call` runs in virtual time. The link stalls for 240 ms and then four times for 40 ms, and passes answers for 1 ms after each. Three such stalls refused 7,410 calls.
+The real runs were not traced, so this cause is inferred from that reproduction.
+
+## Cause
+
+The [delay estimate](../overload.md) already ignored a complete stall, because its first window begins with the first answer. But the few answers that pass during a stall look like a slow link: 16 calls in 40 ms are 2.5 ms per call, and 8,000 open calls then need 20 s.
+The estimate knew nothing of the 20,000 calls per second that had succeeded just before.
+
+## Fix
+
+The estimate also has the success rate of about the last second. If that rate would serve a call in time, the call is refused only once calls have really queued for a sixth of its budget, instead of a sixteenth. With the default timeout that is 667 ms instead of 250.
+An overload by more calls is refused as early as before, because its recent rate is no higher than its present one.
+
+## Cost
+
+No signer can tell a stall from the beginning of a lasting slowdown, and the calls that it admits meanwhile cannot be taken back. In virtual time, 4,000 writes/s met a link that suddenly served fewer. A cell is the unknown outcomes in the next 20 s.
+
+| share of the budget | stall of 400; 500 ms | 600 writes/s | 400 writes/s | 200 writes/s |
+|---|---|--:|--:|--:|
+| 1/16, as before | refuses | 0 | 0 | 338 |
+| 1/8 | passes; refuses | 0 | 33 | 1,606 |
+| **1/6** | passes; passes | 0 | 833 | 2,165 |
+| 1/4 | passes; passes | not run | 2,273 | not run |
+
+So a sudden tenfold slowdown now lets a fifth of the first ten seconds' capacity go to calls that time out. Stalls were seen on real machines, and such a slowdown was not.
+A longer stall with such answers can still refuse calls. At 20,000 calls/s, the limit of 16,384 open calls does so after 820 ms in any case.
+
+Holding the doubtful calls unsent would avoid both costs. It was not built, because it needs a second queue in front of every operation, with its own deadlines and refusals.
