@@ -50,6 +50,6 @@ A throwaway build stamped each update, in seconds 5 to 12 of the first run above
 | the result reaches the task | 0.68; 1.57 | 0.68; 1.69 |
 | **p50; p99** | **8.4; 19.2** | **16.3; 32.6** |
 
-The network has 59 to 62% of either column. Waiting for a round or an entry has 12 to 18%, and the handoffs between threads 14 to 18%: a wakeup that takes 50 us on an idle VM takes 0.1 to 0.7 ms here.
+The network has 60 to 63% of either column. Waiting for a round or an entry has 12 to 18%, and the handoffs between threads 14 to 18%: a wakeup that takes 50 us on an idle VM takes 0.1 to 0.7 ms here.
 
 With 56% of the signer's time stolen, bare messages had a p99 of 392 ms, and 18,021 of 1.8 million updates were refused at `max_open_operations`. Valkey's one run followed a large signer's exit on the same VM, which stalls its traffic, and so ranks nothing.
