@@ -17,12 +17,16 @@ const QUEUE_DELAY_RATIO: f64 = 0.5;
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
 /// The window while it drains, as a fraction of the delivery rate times the base.
 const DRAIN_RATIO: f64 = 0.5;
+/// A drain whose latency is below this fraction of the base has not emptied the queue, and is repeated.
+const REPEATED_DRAIN_RATIO: f64 = 0.65;
 /// The weights of a drain's latency in the base. A rise is slower, because it may be the queue of another flow.
 const BASE_RISE_WEIGHT: f64 = 0.25;
 const BASE_FALL_WEIGHT: f64 = 0.5;
 /// The base exceeds the lowest latency by at most this many times the jitter, plus `MIN_QUEUE_DELAY`. Otherwise flows
 /// that measure each other's queue would raise their targets without end.
 const JITTER_FACTOR: u32 = 3;
+/// Paced requests fill the window in this fraction of the base, so the window remains their limit.
+const PACING_RATIO: f64 = 0.8;
 /// The samples of a round, after the start.
 const MIN_SAMPLE_COUNT: usize = 4;
 const MAX_SAMPLE_COUNT: usize = 256;
@@ -148,6 +152,12 @@ impl FlowWindow {
         self.path.as_ref().map(|path| path.get_target_latency(self.limits.max_queue_delay))
     }
 
+    /// The time after a request for `amount` that spreads the window's requests over a round trip.
+    pub fn get_pacing_interval(&self, amount: usize) -> Duration {
+        let base_latency = self.path.as_ref().map_or(Duration::ZERO, |path| path.base_latency);
+        base_latency.mul_f64(PACING_RATIO * amount as f64 / self.size)
+    }
+
     /// Takes the reply to a request for `amount`, which was sent `latency` before `now`. Omit a repeated request,
     /// whose latency is ambiguous.
     pub fn record_delivery(&mut self, now: Timestamp, latency: Duration, amount: usize) {
@@ -217,6 +227,11 @@ impl FlowWindow {
 
         let was_queued = std::mem::take(&mut self.was_queued);
         match &mut self.phase {
+            Phase::Drain { .. } if median < path.base_latency.mul_f64(REPEATED_DRAIN_RATIO) => {
+                path.base_latency = median;
+                self.phase = Phase::Drain { previous_size: size, queued_latency: median };
+                size * DRAIN_RATIO
+            }
             &mut Phase::Drain { previous_size, queued_latency } => {
                 path.update_base_latency(median);
                 self.phase = Phase::Growth { round_count: 0 };

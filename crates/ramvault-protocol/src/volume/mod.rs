@@ -15,7 +15,6 @@ mod array;
 mod attach;
 mod barrier;
 mod bulk;
-mod bulk_window;
 mod change_log;
 mod config;
 mod deadline;

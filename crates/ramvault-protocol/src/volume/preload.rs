@@ -11,11 +11,12 @@ use super::sectors::EntryKey;
 use super::{
     HomeLocation, SectorContent, SectorValue, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus,
 };
-use crate::{Cap, ReadError, SectorIndex, StoredValue};
+use crate::{ReadError, SectorIndex, StoredValue};
 
 /// A batch passes at most this many times its length in sectors that are in memory already.
 const MAX_SKIP_FACTOR: usize = 4;
-/// The volume thread decodes the lines itself, so they come in this many short batches (`journal/preload.md`).
+/// The volume thread decodes the lines itself, so their batches have this fraction of the full length, and a short path
+/// has this many open (`journal/preload.md`).
 const LINE_BATCH_COUNT: usize = 4;
 
 /// The indexes of a home that are yet to be requested.
@@ -129,9 +130,10 @@ impl<C> VolumeState<C> {
         {
             return;
         }
+        self.bulk_reads.record_latency(self.arrays[self.layout.cache_array()].last_commit.latency);
         self.preload_lines();
-        // The homes follow the lines, and so the callers' loads of their hot sectors, which they would delay.
-        while self.preload.untried_line_count == 0
+        // On a short path the homes follow the lines, and so the callers' loads of their hot sectors, which they would delay.
+        while (self.preload.untried_line_count == 0 || !self.bulk_reads.is_path_short())
             && !self.preload.is_stopping
             && let Some(batch_length) = self.get_bulk_batch_length()
             && let cursors = &self.preload.cursors
@@ -143,20 +145,23 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// The replies delay acknowledgments. So beside callers, one batch is read while no other line is, and only if the
-    /// whole volume is kept: otherwise a line is soon read for its use or its eviction.
+    /// The replies delay acknowledgments. So beside callers, lines are read only if the whole volume is kept: otherwise a
+    /// line is soon read for its use or its eviction. On a short path, one batch is then read while no other line is.
     fn preload_lines(&mut self) {
         let cache = self.layout.cache_array();
-        let is_busy = self.awaited_write_count > 0 || self.open_load_count > 0;
+        let is_busy = self.has_open_calls();
         if (is_busy && !self.config.keep_volume_in_memory) || !self.can_answer_reads(cache) {
             return;
         }
-        let batch_length = self.config.limits.preload_sectors.div_ceil(LINE_BATCH_COUNT);
+        let is_path_short = self.bulk_reads.is_path_short();
         while !self.preload.lines.is_empty()
-            && (!is_busy || self.arrays[cache].open_load_count == 0)
-            && !Cap::PreloadSectors
-                .mark_if(self.preload.open_line_count > (LINE_BATCH_COUNT - 1) * batch_length)
+            && (!is_busy || !is_path_short || self.arrays[cache].open_load_count == 0)
+            && self
+                .bulk_reads
+                .has_batch_capacity(cache, if is_path_short { LINE_BATCH_COUNT } else { usize::MAX })
+            && let Some(max_length) = self.get_bulk_batch_length()
         {
+            let batch_length = max_length.min(self.config.limits.preload_sectors.div_ceil(LINE_BATCH_COUNT));
             let mut lines = Vec::with_capacity(batch_length);
             while lines.len() < batch_length
                 && let Some(sector) = self.preload.lines.pop_back()
