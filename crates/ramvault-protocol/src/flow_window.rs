@@ -17,8 +17,8 @@ const QUEUE_DELAY_RATIO: f64 = 0.5;
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
 /// The window while it drains, as a fraction of the delivery rate times the base.
 const DRAIN_RATIO: f64 = 0.5;
-/// A drain whose latency is below this fraction of the base has not emptied the queue, and is repeated.
-const REPEATED_DRAIN_RATIO: f64 = 0.65;
+/// A drain whose latency is below this fraction of the base may not have emptied the queue, and is repeated.
+const REPEATED_DRAIN_RATIO: f64 = 0.8;
 /// The weights of a drain's latency in the base. A rise is slower, because it may be the queue of another flow.
 const BASE_RISE_WEIGHT: f64 = 0.25;
 const BASE_FALL_WEIGHT: f64 = 0.5;
@@ -54,6 +54,8 @@ enum Phase {
     },
     Drain {
         previous_size: f64,
+        /// The next size is at least this, because the latency may have been a stall and not a queue.
+        min_next_size: f64,
         queued_latency: Duration,
     },
 }
@@ -227,18 +229,21 @@ impl FlowWindow {
 
         let was_queued = std::mem::take(&mut self.was_queued);
         match &mut self.phase {
-            Phase::Drain { .. } if median < path.base_latency.mul_f64(REPEATED_DRAIN_RATIO) => {
-                path.base_latency = median;
-                self.phase = Phase::Drain { previous_size: size, queued_latency: median };
+            Phase::Drain { min_next_size, .. }
+                if median < path.base_latency.mul_f64(REPEATED_DRAIN_RATIO) =>
+            {
+                path.update_base_latency(median);
+                *min_next_size *= DRAIN_RATIO;
                 size * DRAIN_RATIO
             }
-            &mut Phase::Drain { previous_size, queued_latency } => {
+            &mut Phase::Drain { previous_size, min_next_size, queued_latency } => {
                 path.update_base_latency(median);
                 self.phase = Phase::Growth { round_count: 0 };
-                previous_size * path.get_unqueued_ratio(queued_latency).max(0.5)
+                min_next_size.max(previous_size * path.get_unqueued_ratio(queued_latency))
             }
             _ if is_queued && was_queued => {
-                self.phase = Phase::Drain { previous_size: size, queued_latency: median };
+                self.phase =
+                    Phase::Drain { previous_size: size, min_next_size: size / 2.0, queued_latency: median };
                 size * DRAIN_RATIO * path.get_unqueued_ratio(median)
             }
             _ if is_queued => {

@@ -1,5 +1,6 @@
 //! Attaching with labels alone, and the background load.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,14 +53,14 @@ fn a_successor_loads_bodies_on_demand_and_then_newest_first() {
     simulation.commit_writes(signer, 0..400);
     let successor = start_successor(&mut simulation);
     assert_eq!(simulation.signers[successor].state.get_unloaded_count(), 400);
-    assert_eq!(list_requested_sectors(&simulation, successor), Vec::from_iter((272..400).rev()));
+    assert_eq!(list_requested_sectors(&simulation, successor), Vec::from_iter((368..400).rev()));
 
     let read = simulation.read(successor, 3);
     simulation.run_round_trip(successor, CACHE);
     assert!(
         matches!(simulation.get_result(read), Some(Ok(Outcome::Read(value))) if value.version.counter == 4)
     );
-    assert_eq!(list_requested_sectors(&simulation, successor), Vec::from_iter((144..272).rev()));
+    assert_eq!(list_requested_sectors(&simulation, successor), Vec::from_iter((304..368).rev()));
 
     simulation.run_all_arrays(successor);
     for sector in 0..400 {
@@ -81,7 +82,7 @@ fn unavailable_lines_do_not_keep_the_others_from_loading() {
             sectors.iter().map(|&line| (line, Err(ReadError::Unavailable(*UNAVAILABILITY)))).collect();
         simulation.deliver_event(successor, CACHE, ArrayEvent::BulkRead { token, results });
     }
-    assert_eq!(list_requested_sectors(&simulation, successor), Vec::from_iter((144..272).rev()));
+    assert_eq!(list_requested_sectors(&simulation, successor), Vec::from_iter((312..368).rev()));
     simulation.run_all_arrays(successor);
     assert_eq!(simulation.signers[successor].state.get_unloaded_count(), 0);
 }
@@ -96,7 +97,7 @@ fn no_body_is_loaded_in_the_background_while_a_caller_waits_for_a_commit() {
     let discard = SectorWrite { sector: 800, body: None, expected_version: None };
     simulation.submit(successor, Operation::Write(discard));
     simulation.run_arrays(successor, &[CACHE]);
-    assert_eq!(simulation.signers[successor].state.get_unloaded_count(), 272);
+    assert_eq!(simulation.signers[successor].state.get_unloaded_count(), 368);
     simulation.run_all_arrays(successor);
     assert_eq!(simulation.signers[successor].state.get_unloaded_count(), 0);
 }
@@ -117,10 +118,53 @@ fn beside_a_caller_the_lines_load_one_batch_at_a_time_and_before_the_homes() {
     // Its function does not return, so the update stays open.
     simulation.begin_update(successor, 3);
     simulation.run_round_trip(successor, CACHE);
-    assert_eq!(list_requested_sectors(&simulation, successor), Vec::from_iter((240..272).rev()));
+    assert_eq!(list_requested_sectors(&simulation, successor), Vec::from_iter((352..368).rev()));
     assert_eq!(simulation.get_counters(successor).home_read_count, 0);
     simulation.run_all_arrays(successor);
     assert_eq!(simulation.signers[successor].state.get_unloaded_count(), 0);
+}
+
+/// Runs a successor with 4,000 lines beside an open update and a read of a line in each round trip of 10 ms, with an event
+/// in each millisecond. Returns the round trips until all is loaded, and the most batches that started at once.
+fn load_beside_callers_across_a_network() -> (u64, usize) {
+    const ROUND_TRIP_MS: usize = 10;
+    let config = VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() };
+    let mut simulation = Simulation::new(32_768, 2, 8_192, config);
+    let signer = simulation.attach_signer();
+    simulation.commit_writes(signer, 0..4_000);
+    let successor = start_successor(&mut simulation);
+    simulation.begin_update(successor, 0);
+    let mut commands_in_flight = VecDeque::from(vec![Vec::new(); ROUND_TRIP_MS - 1]);
+    let (mut elapsed_ms, mut max_burst_count) = (0, 0);
+    while simulation.signers[successor].state.get_unloaded_count() > 0 && elapsed_ms < 4_000 {
+        simulation.read(successor, elapsed_ms);
+        let mut commands = Vec::new();
+        for (array, connection) in simulation.signers[successor].connections.iter_mut().enumerate() {
+            commands.extend(connection.unordered_commands.drain(..).map(|command| (array, command)));
+        }
+        let bulk_commands =
+            commands.iter().filter(|(_, command)| matches!(command, ArrayCommand::ReadBulk { .. }));
+        max_burst_count = max_burst_count.max(bulk_commands.count());
+        commands_in_flight.push_back(commands);
+        simulation.advance_time(successor, Duration::from_millis(1));
+        elapsed_ms += 1;
+        for (array, command) in commands_in_flight.pop_front().unwrap() {
+            simulation.execute_command(successor, array, command);
+            for event in std::mem::take(&mut simulation.signers[successor].connections[array].events) {
+                simulation.deliver_event(successor, array, event);
+            }
+        }
+    }
+    (elapsed_ms / ROUND_TRIP_MS as u64, max_burst_count)
+}
+
+#[test]
+fn across_a_network_the_load_does_not_wait_for_the_callers_reads_and_is_paced() {
+    let (round_trip_count, max_burst_count) = load_beside_callers_across_a_network();
+    assert!(
+        round_trip_count <= 30 && max_burst_count <= 6,
+        "{round_trip_count} round trips, {max_burst_count} batches"
+    );
 }
 
 #[test]
@@ -176,7 +220,7 @@ fn an_unreadable_body_fails_only_its_sector_until_that_is_written() {
 }
 
 #[test]
-fn the_background_load_grows_from_128_sectors_to_1024_for_all_homes_together() {
+fn the_background_load_grows_from_32_sectors_to_1024_for_all_homes_together() {
     let config = VolumeConfig { keep_volume_in_memory: true, ..VolumeConfig::default() };
     let mut simulation = Simulation::new(131_072, 16, 16, config);
     let signer = simulation.start_signer();
@@ -190,7 +234,7 @@ fn the_background_load_grows_from_128_sectors_to_1024_for_all_homes_together() {
         }
     }
     open_counts.retain(|&count| count > 0);
-    assert_eq!((open_counts[0], open_counts.iter().max()), (128, Some(&1_024)));
+    assert_eq!((open_counts[0], open_counts.iter().max()), (32, Some(&1_024)));
 }
 
 #[test]
