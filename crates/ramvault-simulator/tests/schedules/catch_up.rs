@@ -1,7 +1,7 @@
 //! How long commits wait for a lagging member that the quorum needs, and what it buffers meanwhile.
 
-use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ramvault_codec::Geometry;
@@ -79,19 +79,28 @@ fn a_lagging_member_requests_several_parts_of_its_gap_at_once() {
     assert_commit_within(script, isolation, ENTRY_COUNT / 4);
 }
 
-#[test]
-fn lost_replies_do_not_stall_a_catch_up() {
+/// A part needs seven of the nine live holders. Three of them lose their first `loss_count` replies to every eighth part.
+fn assert_losses_cause_no_stall(loss_count: u32, max_round_trip_count: u32) {
     let (mut script, isolation) = create_gap(1);
-    // Every eighth part loses two of its eight replies, and needs seven.
-    let (senders, lost_replies) = (script.initial_members[8..10].to_vec(), Cell::new(BTreeSet::new()));
+    let (senders, reply_counts) = (script.initial_members[7..10].to_vec(), RefCell::new(BTreeMap::new()));
     script.drop_messages(move |envelope| {
         let Body::CatchUpReply { request_id, through, .. } = envelope.message.body else { return false };
-        let mut replies = lost_replies.take();
-        let is_first = replies.insert((envelope.from, envelope.to, request_id));
-        lost_replies.set(replies);
-        is_first && through.0 % 8 == 7 && senders.contains(&envelope.from)
+        let mut reply_counts = reply_counts.borrow_mut();
+        let reply_count = reply_counts.entry((envelope.from, envelope.to, request_id)).or_insert(0);
+        *reply_count += 1;
+        *reply_count <= loss_count && through.0 % 8 == 7 && senders.contains(&envelope.from)
     });
-    assert_commit_within(script, isolation, ENTRY_COUNT / 4);
+    assert_commit_within(script, isolation, max_round_trip_count);
+}
+
+#[test]
+fn lost_replies_do_not_stall_a_catch_up() {
+    assert_losses_cause_no_stall(1, ENTRY_COUNT / 8);
+}
+
+#[test]
+fn replies_that_are_lost_again_do_not_stall_a_catch_up() {
+    assert_losses_cause_no_stall(3, ENTRY_COUNT / 4);
 }
 
 #[test]

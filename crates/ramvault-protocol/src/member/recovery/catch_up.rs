@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ramvault_codec::Geometry;
+
 use super::catch_up_pipeline::{Estimate, Pipeline};
 use super::partial_catch_up::UnknownSectorLists;
-use crate::backoff::{compute_backoff, find_earliest, is_due};
+use crate::backoff::{RetryTimer, compute_backoff, find_earliest, is_due};
 use crate::gather::{Resolution, choose_header, decode_version, encode_resolution, is_header_verified};
 use crate::log_position::LogPosition;
 use crate::member::Member;
 use crate::member::evidence::{DamageProof, ExhaustionProof, OmissionProof};
 use crate::member::membership::Targets;
 use crate::message::Body;
-use crate::request_tracker::RequestTracker;
 use crate::writer::DEFAULT_TAIL_LIMIT;
 use crate::{Cap, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
@@ -62,14 +63,12 @@ pub(super) struct Request {
     /// When the member first asked for partial logs.
     partial_start_time: Option<Timestamp>,
     pub asked: SlotSet,
-    /// The peers of the first attempt that have answered neither this request nor a later one.
-    pub awaited: SlotSet,
+    /// For each slot, the member's highest request id when it last sent this request there. 0 once that is answered.
+    send_marks: [u64; Geometry::MAX_SLOTS],
     /// The members that were refilling when they got the request.
     declined: SlotSet,
     pub replies: Vec<Reply>,
     partial_replies: Vec<Reply>,
-    /// The probe that followed the last attempt.
-    tracker: RequestTracker,
 }
 
 impl Request {
@@ -83,16 +82,20 @@ impl Request {
             is_repeated: false,
             partial_start_time: None,
             asked: SlotSet::default(),
-            awaited: SlotSet::default(),
+            send_marks: [0; _],
             declined: SlotSet::default(),
             replies: Vec::new(),
             partial_replies: Vec::new(),
-            tracker: RequestTracker::default(),
         })
     }
 
     pub fn create_body(&self) -> Body {
         Body::CatchUp { request_id: self.request_id, after: self.after, until: self.until }
+    }
+
+    pub fn record_send(&mut self, slots: SlotSet, last_request_id: u64) {
+        self.asked = self.asked.union(slots);
+        slots.iter().for_each(|slot| self.send_marks[slot.index()] = last_request_id);
     }
 
     /// Replaces the earlier reply of the same peer.
@@ -195,7 +198,9 @@ impl CatchUp {
     }
 
     pub fn find_deadline(&self) -> Option<Timestamp> {
-        find_earliest([self.deadline, self.spare_timer.map(|(_, deadline)| deadline)])
+        let pipeline = self.request.as_ref().and(self.pipeline.as_ref());
+        let probe_time = pipeline.map(|pipeline| pipeline.probe_timer.deadline());
+        find_earliest([self.deadline, probe_time, self.spare_timer.map(|(_, deadline)| deadline)])
     }
 
     #[cfg(feature = "inspection")]
@@ -256,6 +261,9 @@ impl Member {
             catch_up.after = need.map_or(Version(0), |need| need.after);
             (catch_up.deadline, catch_up.request, catch_up.attempt_count) = (None, None, 0);
             catch_up.earlier_attempt_count = 0;
+            if let Some(pipeline) = &mut catch_up.pipeline {
+                pipeline.probe_timer = RetryTimer::new(self.now + self.config.retry_timeout);
+            }
         }
         if need.is_none_or(|need| need.is_for_spares) {
             (catch_up.suppliers, catch_up.pipeline) = (SlotSet::default(), None);
@@ -320,6 +328,12 @@ impl Member {
                 self.request_log_range();
             }
         }
+        // No later reply reveals a loss at the end of the window, and the retry timeout includes the window's queue.
+        if let CatchUp { request: Some(_), pipeline: Some(pipeline), .. } = &mut self.recovery.catch_up
+            && pipeline.probe_timer.start_attempt(self.now, self.config.retry_timeout)
+        {
+            self.probe_unanswered_peers();
+        }
     }
 
     /// Returns true if each peer of the first attempt has answered, and further peers exist.
@@ -337,23 +351,29 @@ impl Member {
             return;
         }
         let probe_id = self.create_request_id();
-        let Some(request) = &mut self.recovery.catch_up.request else { return };
+        let Some(request) = &self.recovery.catch_up.request else { return };
         let unanswered = request.asked.difference(request.get_answered_slots());
-        request.tracker = RequestTracker::new(probe_id, unanswered);
         self.send_request(unanswered, &Body::Probe { probe_id });
     }
 
-    /// Repeats the open request to `from` if its answer to `probe_id` shows that the request or its reply was lost.
-    pub(in crate::member) fn repeat_lost_catch_up(&mut self, from: Slot, probe_id: u64) {
-        let Some(need) = self.find_need().filter(|need| need.after == self.recovery.catch_up.after) else {
-            return;
-        };
-        let Some(request) = &mut self.recovery.catch_up.request else { return };
-        let (request_id, answered) = (request.request_id, request.get_answered_slots());
-        if !request.tracker.handle_answer(from, probe_id).difference(answered).is_empty() {
-            let until = self.choose_request_end(need);
-            self.send_to_slot(from, Body::CatchUp { request_id, after: need.after, until });
+    /// Takes the answer of `from` to a request or a probe. A link keeps its order, so each request that was sent to
+    /// `from` before that one and is still unanswered has been lost, and is repeated.
+    pub(in crate::member) fn repeat_lost_catch_up(&mut self, from: Slot, answered_id: u64) {
+        let CatchUp { request: first, pipeline, after, .. } = &mut self.recovery.catch_up;
+        let later_requests = pipeline.iter_mut().flat_map(|pipeline| pipeline.iter_requests_mut());
+        let mut bodies = Vec::new();
+        for request in first.as_deref_mut().into_iter().chain(later_requests) {
+            let is_needed = request.after == *after
+                || request.iter_listing_replies().count() < self.geometry.decode_quorum();
+            let send_mark = &mut request.send_marks[from.index()];
+            if request.request_id == answered_id {
+                *send_mark = 0;
+            } else if is_needed && (1..answered_id).contains(send_mark) {
+                *send_mark = self.request_count;
+                bodies.push(request.create_body());
+            }
         }
+        bodies.into_iter().for_each(|body| self.send_to_slot(from, body));
     }
 
     fn get_catch_up_timeout(&self) -> Duration {
@@ -381,12 +401,8 @@ impl Member {
         }
         let mut request =
             catch_up.request.take().unwrap_or_else(|| Request::new(request_id, need.after, until, self.now));
-        (request.until, request.is_repeated, request.tracker) =
-            (until, is_repeated, RequestTracker::default());
-        request.asked = request.asked.union(self.ask_targets(sources, &request.create_body()));
-        if !is_repeated {
-            request.awaited = request.asked;
-        }
+        (request.until, request.is_repeated) = (until, is_repeated);
+        request.record_send(self.ask_targets(sources, &request.create_body()), request_id);
         let refusing_slots = request.list_refusing_slots(need.after);
         let responders = request.get_answered_slots().union(request.declined);
         let is_exhausted = !refusing_slots.is_empty()
@@ -542,7 +558,7 @@ impl Member {
             return;
         }
         reply.shards.erase_writes(self.geometry, |sector, version| self.is_obsolete_write(sector, version));
-        self.repeat_overtaken_requests(reply.from, request_id);
+        self.repeat_lost_catch_up(reply.from, request_id);
         let two_attempts_timeout = self.get_catch_up_timeout() * 3;
         if let Some(request) =
             self.recovery.catch_up.request.as_mut().filter(|request| request.request_id == request_id)

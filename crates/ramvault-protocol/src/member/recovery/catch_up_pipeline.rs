@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::catch_up::{Reply, Request};
+use crate::backoff::RetryTimer;
 use crate::flow_window::{FlowLimits, FlowWindow};
 use crate::member::Member;
-use crate::{Slot, SlotSet, Timestamp, Version};
+use crate::{SlotSet, Timestamp, Version};
 
 /// A peer's replies to this many parts fit the transport's queue of one channel.
 const MAX_MEMBER_PARTS: usize = 32;
@@ -45,6 +46,8 @@ pub(super) struct Pipeline {
     /// Ascending, and above the frontier. So `applied` is below each of their writes, and no erasure can cover one.
     parts: Vec<Part>,
     pub estimate: Estimate,
+    /// When to probe the peers that have not answered the first part.
+    pub probe_timer: RetryTimer,
 }
 
 /// How many parts to request, and how long each.
@@ -100,6 +103,10 @@ impl Pipeline {
     pub fn iter_requests(&self) -> impl Iterator<Item = &Request> {
         self.parts.iter().map(|part| &*part.request)
     }
+
+    pub fn iter_requests_mut(&mut self) -> impl Iterator<Item = &mut Request> {
+        self.parts.iter_mut().map(|part| &mut *part.request)
+    }
 }
 
 impl Member {
@@ -126,7 +133,9 @@ impl Member {
             let mut estimate =
                 Estimate { window, part_length: u64::MAX, target_bytes: message_bytes as u64 * 3 / 4 };
             estimate.adjust_part_length(request.after, reply);
-            self.recovery.catch_up.pipeline = Some(Box::new(Pipeline { parts: Vec::new(), estimate }));
+            let probe_timer = RetryTimer::new(self.now);
+            self.recovery.catch_up.pipeline =
+                Some(Box::new(Pipeline { parts: Vec::new(), estimate, probe_timer }));
         }
     }
 
@@ -162,8 +171,8 @@ impl Member {
                 return;
             };
             let mut request = Request::new(self.create_request_id(), after, until, self.now);
-            request.asked = self.ask_targets(self.choose_holders(after), &request.create_body());
-            request.awaited = request.asked;
+            let sources = self.ask_targets(self.choose_holders(after), &request.create_body());
+            request.record_send(sources, request.request_id);
             if let Some(pipeline) = &mut self.recovery.catch_up.pipeline {
                 pipeline.parts.insert(index, Part { request, _permit });
             }
@@ -175,32 +184,11 @@ impl Member {
         let parts = self.recovery.catch_up.pipeline.iter_mut().flat_map(|pipeline| &mut pipeline.parts);
         let requests = Vec::from_iter(parts.map(|Part { request, .. }| {
             let slots = suppliers.difference(request.asked);
-            request.asked = request.asked.union(slots);
+            request.record_send(slots, self.request_count);
             request.is_repeated |= !slots.is_empty();
             (slots, request.create_body())
         }));
         requests.iter().for_each(|(slots, body)| self.send_request(*slots, body));
-    }
-
-    /// A link keeps its order, so a reply to `request_id` shows that an earlier request or its reply was lost. That
-    /// one is repeated once, without a timeout.
-    pub(super) fn repeat_overtaken_requests(&mut self, from: Slot, request_id: u64) {
-        let catch_up = &mut self.recovery.catch_up;
-        let Some(pipeline) = &mut catch_up.pipeline else { return };
-        let mut bodies = Vec::new();
-        for request in
-            catch_up.request.iter_mut().chain(pipeline.parts.iter_mut().map(|part| &mut part.request))
-        {
-            if request.request_id <= request_id && request.awaited.contains(from) {
-                request.awaited = request.awaited.difference([from].into_iter().collect());
-                if request.request_id < request_id
-                    && request.iter_listing_replies().count() < self.geometry.decode_quorum()
-                {
-                    bodies.push(request.create_body());
-                }
-            }
-        }
-        bodies.into_iter().for_each(|body| self.send_to_slot(from, body));
     }
 
     /// Keeps `reply` if it lists the log of a later part. Any other could be outdated when that part is decoded.
