@@ -26,7 +26,9 @@ A model tester found these three in the first version.
 
 ## Limits
 
+The [volume's own record](backup-record.md) has since ended the first three.
+
 - A signer on another machine that has neither the backup options nor a copy of `credential.backups` serves without backups. So does a Rust signer that starts no loop. The alert fires after 2 minutes.
-- A standby with its own directory cannot see that another directory has replaced its recipient (`a_standby_with_its_own_disk_and_a_replaced_recipient_is_refused`, expected to fail). That too needs a record in the volume.
+- A standby with its own directory cannot see that another directory has replaced its recipient (`a_standby_with_its_own_disk_and_a_replaced_recipient_is_refused`). That too needs a record in the volume.
 - A volume that a migration or a restore has created is recorded only once one of its signers starts with backups. It [inherits the replaced recipients](bugs/migration-forgot-replaced-recipients.md) only from backups of its direct source in the same directory.
 - `export` [notices an unmounted disk](bugs/export-wrote-below-an-unmounted-disk.md) only for a directory that a signer on the same machine has recorded.

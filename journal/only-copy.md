@@ -59,8 +59,8 @@ The seeded workload stops a signer when it is fenced, so only scripted schedules
 
 - SIGKILL, and a program that exits without `close`.
 - An erased volume is only silent, so a server needs the second signal after `down --force`.
-- A closing signer [can fence a successor that is only cut off](bugs/closing-signer-fences-a-cut-off-successor.md).
-- [A retired volume takes no copy](bugs/retirement-dropped-offered-copies-silently.md).
+- Beside members of protocol versions 5 and 6, a closing signer [can fence a successor that is only cut off](bugs/closing-signer-fences-a-cut-off-successor.md).
+- [A retired volume takes the copies](bugs/retirement-dropped-offered-copies-silently.md), but the operator must export them to its successor.
 - A successor of release 0.4.0 or older does not wait for the fenced signer. The fallback then applies.
 - A lost array ends the wait, and a hostile host can fake that. It can also kill the signer.
 

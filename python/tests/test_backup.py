@@ -48,7 +48,7 @@ def test_a_stopped_servers_last_backup_is_restored_and_accepted(cluster: Cluster
     cluster.run(
         "restore", backups, f"--identity={identity}", f"--volume-key={key_path}", f"--to={directory}", "--yes"
     )
-    cluster.start_server()
+    cluster.start_server("--no-backups")
     with Volume(cluster.socket_path, timeout=TIMEOUT_S) as volume:
         assert all(isinstance(value, Sector) and value.is_unverified for _, value in volume.scan())
         for sector in (0, 1):

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
+use ramvault::{BackupState, RecipientId};
 use ramvault_codec::compute_digest;
 
 use crate::catalog::{MANIFEST_NAME, list_entries, read_file_size};
@@ -34,7 +35,31 @@ fn compute_key_digests(keys: &[String]) -> BTreeSet<Digest> {
     keys.iter().map(|key| compute_digest(key.as_bytes())).collect()
 }
 
+fn convert_to_ids(digests: &BTreeSet<Digest>) -> Vec<RecipientId> {
+    digests.iter().map(|digest| digest.as_chunks().0[0]).collect()
+}
+
+impl Recipients {
+    pub(crate) fn list_ids(&self) -> Vec<RecipientId> {
+        convert_to_ids(&compute_key_digests(&self.list_keys()))
+    }
+}
+
+impl Manifest {
+    /// Returns what a volume that is restored from this backup must record.
+    pub fn create_backup_state(&self) -> BackupState {
+        let current = convert_to_ids(&compute_key_digests(&self.recipients));
+        BackupState { current, replaced: convert_to_ids(&self.replaced_recipients), has_ended: false }
+    }
+}
+
 impl Catalog {
+    /// Returns what the volume must record of a signer that writes to this directory for `recipients`.
+    pub(crate) fn create_backup_state(&mut self, recipients: &Recipients) -> BackupState {
+        let replaced = convert_to_ids(&self.list_replaced_recipients(recipients));
+        BackupState { current: recipients.list_ids(), replaced, has_ended: false }
+    }
+
     /// A volume without backups has the history of the volume that it was migrated or restored from.
     fn find_recipient_history(&mut self) -> Option<RecipientHistory> {
         let Some(newest) = self.find_newest_intact_backup() else { return self.find_source_history() };

@@ -1,7 +1,8 @@
 //! Keeps a restart or a takeover from ending or redirecting a volume's backups (`journal/backup-progress.md`).
 //!
 //! The file `CREDENTIAL.backups` has a line `VOLUME_ID ORIGIN DIRECTORY` for each directory that a signer has used. It
-//! only ever causes a refusal, so the host gains nothing by changing it.
+//! only ever causes a refusal, so the host gains nothing by changing it. The volume's own record also refuses a signer on
+//! another machine (`journal/backup-record.md`).
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
@@ -9,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ramvault::{Credential, ManifestVerifyingKey, VolumeId};
+use ramvault::{BackupPolicy, Credential, ManifestVerifyingKey, VolumeId};
 use ramvault_codec::compute_digest;
 
 use crate::staging::create_directory;
@@ -36,8 +37,9 @@ pub struct SignerBackupArguments {
 pub struct SignerSetup {
     /// `None` if the signer writes no backups.
     pub options: Option<BackupOptions>,
+    /// Attach with this as `Options::backup_policy`.
+    pub policy: BackupPolicy,
     registry: Registry,
-    is_opted_out: bool,
     import_source: Option<VolumeId>,
 }
 
@@ -59,11 +61,15 @@ impl SignerBackupArguments {
             (Registry::new(credential, credential_path), credential.homes()[0].import_source);
         let mut setup = SignerSetup {
             options: self.backup.parse_options()?,
+            policy: if self.no_backups { BackupPolicy::Disabled } else { BackupPolicy::Unconfigured },
             registry,
-            is_opted_out: self.no_backups,
             import_source,
         };
         setup.check_options()?;
+        if let Some(options) = &setup.options {
+            let state = setup.open_catalog(options)?.create_backup_state(&options.recipients);
+            setup.policy = BackupPolicy::Periodic(state);
+        }
         if let Some(options) = &mut setup.options {
             options.has_predecessor = is_standby;
             setup.registry.register_directory(options)?;
@@ -88,14 +94,16 @@ impl SignerSetup {
         None
     }
 
+    fn open_catalog(&self, options: &BackupOptions) -> Result<Catalog, BackupError> {
+        let mut catalog = Catalog::open(&options.directory, self.registry.key)?;
+        catalog.import_source = self.import_source;
+        Ok(catalog)
+    }
+
     fn check_options(&self) -> Result<(), BackupError> {
         match &self.options {
-            Some(options) => {
-                let mut catalog = Catalog::open(&options.directory, self.registry.key)?;
-                catalog.import_source = self.import_source;
-                catalog.check_recipients(&options.recipients)
-            }
-            None if self.is_opted_out => Ok(()),
+            Some(options) => self.open_catalog(options)?.check_recipients(&options.recipients),
+            None if self.policy == BackupPolicy::Disabled => Ok(()),
             None => self.registry.list_entries()?.pop().map_or(Ok(()), |(_, directory)| {
                 Err(BackupError::BackupsRequired { directory, registry_path: self.registry.path.clone() })
             }),
@@ -104,6 +112,11 @@ impl SignerSetup {
 }
 
 impl BackupOptions {
+    /// Returns the `Options::backup_policy` of an attach for a single export.
+    pub fn create_export_policy(&self) -> BackupPolicy {
+        BackupPolicy::Export(self.recipients.list_ids())
+    }
+
     /// Like [`prepare_directory`](Self::prepare_directory), but fails if a signer on this machine has recorded the
     /// directory beside `credential_path` and it is gone. It records nothing.
     pub fn prepare_export(&self, credential: &Credential, credential_path: &Path) -> Result<(), BackupError> {

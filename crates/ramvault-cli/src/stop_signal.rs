@@ -92,7 +92,7 @@ async fn warn_until_signal(
     loop {
         let metrics = volume.get_metrics();
         let successor_advice = if metrics.is_fenced {
-            ", and then stop the signer that took over if this one still waits"
+            ", and then stop the signer that took over if this one still waits, or run `ramvault list-lost` if it has died"
         } else {
             ""
         };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::message::OwnerQuery;
+use crate::volume::BackupRecord;
 use crate::{BodyBytes, Epoch, Lifecycle, RecordFormat, SectorIndex, Slot, SlotSet};
 
 /// The content of one array sector before encryption.
@@ -49,6 +50,8 @@ pub enum ArrayCommand {
     AttachFirst { min_epoch: Epoch },
     /// Tells the present and all later members that the volume is the source of a migration.
     AnnounceExport,
+    /// Gives the record to the present and all later members.
+    SetBackupRecord(Arc<BackupRecord>),
     /// Like `Attach` with an epoch, but the array must have `lifecycle` instead of `Active`.
     AttachInLifecycle { epoch: Epoch, lifecycle: Lifecycle },
     /// Asks for a record with this lifecycle. Members grant it only while this writer is the owner.
@@ -94,6 +97,8 @@ pub enum ArrayEvent {
     OwnerReport {
         unavailable_arrays: Vec<u32>,
     },
+    /// Reported before the attach, whenever a member has a newer one.
+    BackupRecord(Arc<BackupRecord>),
     Attached {
         epoch: Epoch,
     },
@@ -157,6 +162,8 @@ pub struct ArrayProbe {
     pub is_owner_connected: bool,
     /// Whether there is no owner, or a read quorum of voters has no session with it.
     pub is_owner_absent: bool,
+    /// Whether that absent owner may only be cut off: a read quorum denies that it has detached, and no member affirms it.
+    pub may_owner_return: bool,
     /// True from `QueryOwner` until the first report, or a short timeout.
     pub is_owner_report_pending: bool,
     /// `None` before `CheckPeers`.

@@ -13,7 +13,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::encoding::{MIN_PROTOCOL_VERSION, MessageError, PROTOCOL_VERSION};
+use self::since_version_6::since_version_7;
 use crate::shard_batch::without_shards;
+use crate::volume::BackupRecord;
 use crate::{
     Destination, DomainId, Epoch, Lifecycle, PrefillStage, Record, SectorIndex, Segment, ShardBatch, Slot,
     SlotSet, Timestamp, Version,
@@ -51,7 +53,7 @@ pub struct Transmit {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
-    /// The sender's segment. Only `Record` and the owner's notices have an effect in another segment.
+    /// The sender's segment. Only `Record`, `BackupRecord` and the owner's notices have an effect in another segment.
     pub segment: Segment,
     pub body: Body,
 }
@@ -310,6 +312,9 @@ pub enum Body {
         /// If requested: each sector's version, followed by its header unless that is 0.
         labels: ramvault_codec::SecretBytes,
     },
+
+    /// From the owner to its members, and from them to joiners and before each `Presence`. Since version 7.
+    BackupRecord(Arc<BackupRecord>),
 }
 
 /// The SHA-256 of the little-endian versions of a range. A sector without a value has version 0.
@@ -365,6 +370,7 @@ impl Body {
         match self {
             Self::MajorityPrepare { .. } | Self::MajorityLevel { .. } | Self::FetchHeaders(_) => 6,
             Self::LabelScan(_) | Self::LabelScanReply { .. } => 6,
+            Self::BackupRecord(_) => 7,
             _ => MIN_PROTOCOL_VERSION,
         }
     }
@@ -403,6 +409,9 @@ pub struct Presence {
     pub has_peer_quorum: Option<bool>,
     /// As in an [`Ack`].
     pub is_spare_memory_full: bool,
+    /// Whether the member has the owner's `OwnerHasDetached`. `None` before protocol version 7.
+    #[serde(default, with = "since_version_7")]
+    pub has_owner_detached: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use ramvault_protocol::message::{
     Ack, Attach, Ballot, Body, ChangeLifecycle, Entry, Fetch, HeaderCoverage, PrefillPosition,
     PrefillRequest, Presence, Progress, Write,
 };
+use ramvault_protocol::volume::{BackupRecord, BackupState};
 use ramvault_protocol::{
     ArrayId, Content, DomainId, Identity, Lifecycle, LifecycleHistory, Message, MessageError, NodeKey,
     Occupancy, Owner, PrefillStage, Record, RecordFormat, SectorIndex, SectorShards, Segment, ShardBatch,
@@ -20,6 +21,7 @@ use ramvault_protocol::{
 const FIXTURE_5: &str = include_str!("fixtures/messages-5.txt");
 /// The same messages in version 6, and then its own.
 const FIXTURE_6: &str = include_str!("fixtures/messages-6.txt");
+const FIXTURE_7: &str = include_str!("fixtures/messages-7.txt");
 
 fn create_shard_batch() -> ShardBatch {
     let contents = [
@@ -165,6 +167,7 @@ fn create_version_5_messages() -> Vec<Message> {
             is_missing_ranges: true,
             has_peer_quorum: Some(true),
             is_spare_memory_full: false,
+            has_owner_detached: None,
         }),
         Body::Attach(Attach {
             epoch: 2,
@@ -332,6 +335,19 @@ fn create_version_6_messages() -> Vec<Message> {
     create_version_5_messages().into_iter().chain(messages).collect()
 }
 
+fn create_version_7_messages() -> Vec<Message> {
+    let mut messages = create_version_6_messages();
+    for message in &mut messages {
+        if let Body::Presence(presence) = &mut message.body {
+            presence.has_owner_detached = Some(true);
+        }
+    }
+    let state = BackupState { current: vec![[1; 8]], replaced: vec![[2; 8], [3; 8]], has_ended: true };
+    let bodies = [Body::BackupRecord(Arc::new(BackupRecord { epoch: 4, state }))];
+    messages.extend(bodies.map(|body| Message { segment: Segment(3), body }));
+    messages
+}
+
 fn create_fetch() -> Fetch {
     Fetch { request_id: 1000, position: Version(41), sectors: [SectorIndex(1)].into() }
 }
@@ -351,9 +367,11 @@ fn format_line(version: u16, message: &Message) -> String {
 
 #[test]
 fn every_message_keeps_its_encoding() {
-    for (version, messages, fixture) in
-        [(5, create_version_5_messages(), FIXTURE_5), (6, create_version_6_messages(), FIXTURE_6)]
-    {
+    for (version, messages, fixture) in [
+        (5, create_version_5_messages(), FIXTURE_5),
+        (6, create_version_6_messages(), FIXTURE_6),
+        (7, create_version_7_messages(), FIXTURE_7),
+    ] {
         let actual: String = messages.iter().map(|message| format_line(version, message)).collect();
         assert!(
             actual == fixture,
@@ -364,7 +382,7 @@ fn every_message_keeps_its_encoding() {
 
 #[test]
 fn the_fixture_lists_every_variant() {
-    for (version, fixture) in [(5, FIXTURE_5), (6, FIXTURE_6)] {
+    for (version, fixture) in [(5, FIXTURE_5), (6, FIXTURE_6), (7, FIXTURE_7)] {
         // Segment 7, the first variant index beyond the fixture, and zeros for any fields.
         let names = BTreeSet::from_iter(fixture.lines().filter_map(|line| line.split(' ').next()));
         for field_bytes in 0..256 {

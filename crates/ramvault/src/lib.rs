@@ -64,9 +64,9 @@ pub use ramvault_channel::{Evidence, Refusal};
 pub use ramvault_codec::Geometry;
 pub use ramvault_protocol::migration::{MigrationReport, Side as MigrationSide, Step as MigrationStep};
 pub use ramvault_protocol::volume::{
-    ArrayName, CopyOutcome, Corruption, InvalidArgument, LostSector, MAX_BATCH_SECTORS, MAX_OFFERED_COPIES,
-    MAX_SNAPSHOTS, OfferMode, Overload, ProbeReport, UnavailableCause, UnknownCause,
-    VolumeVersion as Version, WriteRouting,
+    ArrayName, BackupPolicy, BackupState, CopyOutcome, Corruption, InvalidArgument, LostSector,
+    MAX_BATCH_SECTORS, MAX_OFFERED_COPIES, MAX_SNAPSHOTS, OfferMode, Overload, ProbeReport, RecipientId,
+    UnavailableCause, UnknownCause, VolumeVersion as Version, WriteRouting,
 };
 pub use ramvault_protocol::{
     Genesis, Lifecycle, MemberStates, NodeKey, Release, SlotSet, Unavailability, VolumeId,

@@ -15,8 +15,8 @@ use ramvault_protocol::volume::{
 
 use crate::driver::Driver;
 use crate::{
-    Addresses, Credential, Error, MigrationReport, MigrationStep, Operation, Options, Volume, block_on,
-    volume,
+    Addresses, BackupPolicy, BackupState, Credential, Error, MigrationReport, MigrationStep, Operation,
+    Options, Volume, block_on, volume,
 };
 
 /// Gives each of 64 homes one full read request. Reads and writes together stay within `max_open_operations`.
@@ -126,6 +126,7 @@ pub(crate) fn run_migration(
         options: options.clone(),
         report_progress,
         drivers: Default::default(),
+        backup_state: Default::default(),
     };
     let volumes = create_environment(target);
     let failed_targets = Vec::from_iter(failed_targets.iter().map(|&failed| FailedTarget {
@@ -155,6 +156,8 @@ pub(crate) struct Volumes<'a> {
     /// Those of all attachments so far.
     pub drivers: RefCell<Vec<Arc<Driver>>>,
     pub report_progress: &'a dyn Fn(MigrationStep, u64, u64),
+    /// That of the source, which the target inherits.
+    pub backup_state: RefCell<Option<BackupState>>,
 }
 
 pub(crate) struct Attachment(pub Volume);
@@ -180,7 +183,10 @@ impl Environment for Volumes<'_> {
         let (credential, addresses) = self.get_volume(side);
         match volume::Attachment::start(credential, addresses, &self.options, VolumeState::new_survey).await?
         {
-            (_, VolumeStatus::Surveyed(arrays)) => {
+            (attachment, VolumeStatus::Surveyed(arrays)) => {
+                if side == Side::Source {
+                    self.backup_state.replace(attachment.driver.backup_state.get().cloned());
+                }
                 Ok(arrays.into_iter().map(|array| Ok(array.map_err(VolumeError::Unavailable)?)).collect())
             }
             (_, status) => unreachable!("a survey ended as {status:?}"),
@@ -189,8 +195,12 @@ impl Environment for Volumes<'_> {
 
     async fn attach(&self, side: Side, condition: AttachCondition) -> Result<Attachment, Error> {
         let (credential, addresses) = self.get_volume(side);
+        let mut options = self.options.clone();
+        if let Some(state) = self.backup_state.borrow().clone().filter(|_| side == Side::Target) {
+            options.backup_policy = BackupPolicy::Periodic(state);
+        }
         let create_state = |layout, config, now| VolumeState::with_condition(layout, config, condition, now);
-        let volume = Volume::attach_with_state(credential, addresses, &self.options, create_state).await?;
+        let volume = Volume::attach_with_state(credential, addresses, &options, create_state).await?;
         self.drivers.borrow_mut().push(Arc::clone(&volume.get_attachment().driver));
         Ok(Attachment(volume))
     }

@@ -112,6 +112,7 @@ impl Volume {
         let volumes = Volumes {
             source: None,
             drivers: Default::default(),
+            backup_state: attachment.driver.backup_state.get().cloned().into(),
             target: spec.target,
             options: options.clone(),
             report_progress: &report_progress,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ramvault_protocol::WriterConfig;
 use ramvault_protocol::volume::VolumeConfig;
 
-use crate::{Error, Tuning, WriteRouting};
+use crate::{BackupPolicy, Error, Tuning, WriteRouting};
 
 /// With fewer cores, a polling thread takes its core from the signer's other threads.
 const MIN_POLLING_CORE_COUNT: usize = 8;
@@ -73,6 +73,9 @@ pub struct Options {
     pub keep_volume_in_memory: bool,
     /// A snapshot fails when it keeps more old values than this, at 4 KiB each. The default is 65,536.
     pub max_snapshot_sectors: usize,
+    /// Lets the volume refuse an attach that would end or redirect its backups. The default checks nothing, and
+    /// `ramvault_backup::SignerSetup` has the value for a signer.
+    pub backup_policy: BackupPolicy,
     /// Has no effect. Programs written for release 0.3.0 may set it.
     pub relay_interval: Option<Duration>,
     /// Switches for trade-offs.
@@ -96,6 +99,7 @@ impl Default for Options {
             keep_volume_in_memory: config.keep_volume_in_memory,
             max_snapshot_sectors: config.max_snapshot_sectors,
             tuning: Tuning::default(),
+            backup_policy: config.backup_policy,
             relay_interval: None,
         }
     }
@@ -171,6 +175,7 @@ impl Options {
             read_cache_sectors: self.read_cache_sectors.max(scaled_cache_sectors as usize),
             write_routing: self.write_routing,
             max_snapshot_sectors: self.max_snapshot_sectors,
+            backup_policy: self.backup_policy.clone(),
             keep_volume_in_memory: self.keep_volume_in_memory || does_volume_fit,
             ..defaults
         }

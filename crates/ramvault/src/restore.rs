@@ -25,6 +25,8 @@ pub struct RestoreSpec<'a> {
     pub source_capacity: u64,
     /// The version of the newest backup's snapshot.
     pub backup_version: Version,
+    /// The new volume records it, as if a signer with these backups had attached.
+    pub backup_state: Option<crate::BackupState>,
     /// A volume from [`create_migration_target`](crate::create_migration_target) with `source.derive_restore_id()`,
     /// and with at least `source_capacity` sectors.
     pub target: (&'a Credential, &'a Addresses),
@@ -82,6 +84,7 @@ pub fn restore_volume(
         options: create_copy_options(spec.attach_timeout),
         report_progress: spec.report_progress,
         drivers: Default::default(),
+        backup_state: spec.backup_state.clone().into(),
     };
     let report = block_on(restore.run(&volumes, &mut convert_items(items)))?;
     volumes.close_attachments();

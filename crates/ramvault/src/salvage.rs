@@ -26,6 +26,7 @@ impl SalvageVolume {
             target: (credential, addresses),
             options,
             drivers: Default::default(),
+            backup_state: Default::default(),
             report_progress: &|_, _, _| (),
         };
         let arrays = volumes.probe(Side::Target).await?;

@@ -124,6 +124,7 @@ fn restore(
         source: source.credential.compute_volume_id(),
         source_capacity: CAPACITY,
         backup_version: Version { epoch: 1, counter: 100 },
+        backup_state: None,
         target: (&target.credential, &target.addresses),
         attach_timeout: TIMEOUT,
         report_progress: &|_, _, _| (),

@@ -4,8 +4,10 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use ramvault::OnlineMigrationSpec;
 use ramvault::testing::TestVolume;
+use ramvault::{
+    Error, InvalidArgument, MigrationSpec, OnlineMigrationSpec, Options, Volume, block_on, migrate_volume,
+};
 use ramvault_backup::{BackupError, SignerBackupArguments, SignerSetup, export_backup};
 
 use crate::backup_loop::start_volume;
@@ -140,25 +142,92 @@ fn a_recipient_stays_replaced_after_a_migration_or_a_restore() {
         .expect("an unrelated volume has its own recipients");
 }
 
-/// An open bug: the volume itself does not record its backups (`journal/backup-progress.md`). Only an alert covers it.
-#[test]
-#[should_panic(expected = "the takeover would end the backups")]
-fn a_signer_on_another_machine_without_backup_options_is_refused() {
-    let (cluster, _volume, store) = start_volume();
-    prepare_signer(&cluster, &store, &list_words(&store, &store)).unwrap();
-    assert!(prepare_signer(&cluster, &Store::new(), &[]).is_err(), "the takeover would end the backups");
+/// Starts a signer as `serve --force` does, on the machine of `store`.
+fn attach_signer(cluster: &TestVolume, store: &Store, words: &[String]) -> Result<Volume, Error> {
+    let options = create_volume_options(cluster, store, words);
+    block_on(Volume::attach_with_options(&cluster.credential, &cluster.addresses, options))
 }
 
-/// An open bug: only the backups record a replaced recipient (`journal/backup-progress.md`).
+fn create_volume_options(cluster: &TestVolume, store: &Store, words: &[String]) -> Options {
+    Options { backup_policy: prepare_signer(cluster, store, words).unwrap().policy, ..Options::default() }
+}
+
+/// Starts a signer that has backups for the recipient of `key_store`, on a new machine.
+fn attach_with_own_disk(cluster: &TestVolume, key_store: &Store) -> Result<Volume, Error> {
+    let store = Store::new();
+    attach_signer(cluster, &store, &list_words(&store, key_store))
+}
+
+/// The write follows the signer's record on every session.
+fn confirm_signer(result: Result<Volume, Error>) -> Volume {
+    let volume = result.unwrap();
+    volume.write(0, b"owner").wait().unwrap();
+    volume
+}
+
 #[test]
-#[should_panic(expected = "the standby would use a replaced recipient")]
+fn a_signer_on_another_machine_without_backup_options_is_refused() {
+    let (cluster, expected) = (TestVolume::start(CAPACITY), Some(InvalidArgument::BackupsRequired.into()));
+    let first = confirm_signer(attach_signer(&cluster, &Store::new(), &[]));
+    let options = create_volume_options(&cluster, &Store::new(), &[]);
+    let signer = confirm_signer(attach_with_own_disk(&cluster, &Store::new()));
+    drop(first);
+    let standby = Volume::wait_for_takeover(&cluster.credential, &cluster.addresses, options);
+    assert_eq!(block_on(standby).err(), expected);
+    assert_eq!(attach_signer(&cluster, &Store::new(), &[]).err(), expected);
+    signer.write(0, b"not fenced").wait().unwrap();
+    block_on(signer.close()).unwrap();
+    block_on(confirm_signer(Ok(cluster.attach())).close()).unwrap();
+    assert_eq!(attach_signer(&cluster, &Store::new(), &[]).err(), expected, "a command ends no backups");
+
+    confirm_signer(attach_signer(&cluster, &Store::new(), &["--no-backups".into()]));
+    attach_signer(&cluster, &Store::new(), &[]).expect("the operator has ended the backups");
+}
+
+#[test]
 fn a_standby_with_its_own_disk_and_a_replaced_recipient_is_refused() {
-    let ((cluster, volume, store), new_key_store, standby_store) =
-        (start_volume(), Store::new(), Store::new());
-    for key_store in [&store, &new_key_store] {
-        let setup = prepare_signer(&cluster, &store, &list_words(&store, key_store)).unwrap();
-        export_backup(&volume, setup.options.as_ref().unwrap(), false, drop).unwrap();
+    let (cluster, old_key, new_key) = (TestVolume::start(CAPACITY), Store::new(), Store::new());
+    confirm_signer(attach_with_own_disk(&cluster, &old_key));
+    let signer = confirm_signer(attach_with_own_disk(&cluster, &new_key));
+    let expected = Some(InvalidArgument::ReplacedBackupRecipient.into());
+    assert_eq!(attach_with_own_disk(&cluster, &old_key).err(), expected);
+    signer.write(0, b"not fenced").wait().unwrap();
+    confirm_signer(attach_with_own_disk(&cluster, &new_key));
+
+    let store = Store::new();
+    let setup = prepare_signer(&cluster, &store, &list_words(&store, &old_key)).unwrap();
+    let options =
+        Options { backup_policy: setup.options.unwrap().create_export_policy(), ..Options::default() };
+    confirm_signer(block_on(Volume::attach_with_options(&cluster.credential, &cluster.addresses, options)));
+    attach_with_own_disk(&cluster, &old_key).expect("an export has readmitted the recipient");
+}
+
+#[test]
+fn a_migration_carries_the_record_of_the_backups_to_its_target() {
+    for is_online in [false, true] {
+        let (cluster, old_key, new_key) = (TestVolume::start(CAPACITY), Store::new(), Store::new());
+        confirm_signer(attach_with_own_disk(&cluster, &old_key));
+        let signer = confirm_signer(attach_with_own_disk(&cluster, &new_key));
+        let target = cluster.start_migration_target(CAPACITY);
+        if is_online {
+            signer.migrate_to(&OnlineMigrationSpec::new(&target.credential, &target.addresses)).unwrap();
+        } else {
+            migrate_volume(&MigrationSpec {
+                source: (&cluster.credential, &cluster.addresses),
+                target: (&target.credential, &target.addresses),
+                discarded_sectors: Default::default(),
+                attach_timeout: Duration::from_secs(60),
+                report_progress: &|_, _, _| (),
+            })
+            .unwrap();
+        }
+        let errors = [attach_signer(&target, &Store::new(), &[]), attach_with_own_disk(&target, &old_key)];
+        let expected = [InvalidArgument::BackupsRequired, InvalidArgument::ReplacedBackupRecipient];
+        assert_eq!(
+            errors.map(Result::err),
+            expected.map(|cause| Some(cause.into())),
+            "is_online {is_online}"
+        );
+        attach_with_own_disk(&target, &new_key).unwrap();
     }
-    let result = prepare_signer(&cluster, &standby_store, &list_words(&standby_store, &store));
-    assert!(result.is_err(), "the standby would use a replaced recipient");
 }

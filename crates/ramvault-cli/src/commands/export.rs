@@ -80,7 +80,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         block_on(volume.close()).ok();
         result
     } else {
-        let volume = block_on(arguments.attach.attach(&cluster, &credential, create_bulk_options()))?;
+        let volume_options =
+            Options { backup_policy: options.create_export_policy(), ..create_bulk_options() };
+        let volume = block_on(arguments.attach.attach(&cluster, &credential, volume_options))?;
         let result = export_backup(&volume, &options, arguments.full, report_count);
         close_command_volume(&volume).ok();
         result

@@ -137,8 +137,13 @@ fn start_metrics_server(address: &str, signer: SharedSigner) -> anyhow::Result<(
     Ok(())
 }
 
-async fn attach_volume(arguments: &Arguments, files: &VolumeFiles) -> anyhow::Result<Volume> {
-    let (VolumeFiles { cluster, credential, addresses, .. }, options) = (files, Options::default());
+async fn attach_volume(
+    arguments: &Arguments,
+    files: &VolumeFiles,
+    backup_setup: &SignerSetup,
+) -> anyhow::Result<Volume> {
+    let VolumeFiles { cluster, credential, addresses, .. } = files;
+    let options = Options { backup_policy: backup_setup.policy.clone(), ..Options::default() };
     let result = match cluster {
         _ if arguments.standby => Volume::wait_for_takeover(credential, addresses, options).await,
         Some(cluster) => return arguments.attach.attach(cluster, credential, options).await,
@@ -178,7 +183,7 @@ async fn serve_volume(
     let start_signer = async {
         let volume = tokio::select! {
             biased;
-            volume = attach_volume(arguments, files) => volume?,
+            volume = attach_volume(arguments, files, &backup_setup) => volume?,
             error = wait_for_backup_conflict(backup_setup.clone()), if arguments.standby => return Err(error),
         };
         let backups = backup_setup.options.map(|options| BackupLoop::start(&volume, options)).transpose()?;

@@ -19,10 +19,10 @@ use tempfile::TempDir;
 use crate::support::{LITERAL, TestCluster, assert_refusal, assert_success, get_ramvault_path};
 
 /// A key pair, and a directory for backups.
-struct BackupStore(TempDir);
+pub struct BackupStore(TempDir);
 
 impl BackupStore {
-    fn create() -> Self {
+    pub fn create() -> Self {
         let store = Self(tempfile::tempdir().unwrap());
         assert_success(
             Command::new(get_ramvault_path())
@@ -33,7 +33,7 @@ impl BackupStore {
         store
     }
 
-    fn get_path(&self, name: &str) -> String {
+    pub fn get_path(&self, name: &str) -> String {
         self.0.path().join(name).into_os_string().into_string().unwrap()
     }
 
@@ -82,12 +82,12 @@ impl BackupStore {
     }
 
     #[track_caller]
-    fn restore(&self, arguments: &[&str]) -> Value {
+    pub fn restore(&self, arguments: &[&str]) -> Value {
         serde_json::from_slice(&assert_success(self.run_restore(arguments))).unwrap()
     }
 }
 
-fn get_directory(cluster: &TestCluster) -> &str {
+pub fn get_directory(cluster: &TestCluster) -> &str {
     cluster.directory().to_str().unwrap()
 }
 

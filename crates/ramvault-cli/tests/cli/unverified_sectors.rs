@@ -25,6 +25,7 @@ fn start_restored_cluster_with(arguments: &[&str]) -> TestCluster {
         source: snapshot.volume_id(),
         source_capacity: CAPACITY,
         backup_version: snapshot.version(),
+        backup_state: None,
         target: (&target.cluster().load_credential().unwrap(), &target.cluster().get_addresses()),
         attach_timeout: TIMEOUT,
         report_progress: &|_, _, _| (),

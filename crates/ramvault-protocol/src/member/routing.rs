@@ -41,6 +41,7 @@ impl Member {
             Body::OwnerHasStartedExport if self.record.is_owner(from.key()) => {
                 self.replication.record_export()
             }
+            Body::BackupRecord(record) if !is_retired_build => self.handle_backup_record(record),
             _ if segment < self.record.segment || is_retired_build => {
                 self.counters.refused_messages += 1;
                 self.send(sender, Body::Record(self.record.clone()));

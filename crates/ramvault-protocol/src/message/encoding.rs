@@ -9,7 +9,7 @@ use super::since_version_6::run_in_version;
 use super::{Body, MAX_MESSAGE_BYTES, Message};
 
 /// The version of [`Message`].
-pub const PROTOCOL_VERSION: u16 = 6;
+pub const PROTOCOL_VERSION: u16 = 7;
 /// The oldest version that a session may have.
 pub const MIN_PROTOCOL_VERSION: u16 = 5;
 

@@ -10,8 +10,8 @@ use super::preload::Preload;
 use super::standby::Standby;
 use super::write_back::Eviction;
 use super::{
-    AttachCondition, InvalidArgument, UnavailableCause, UnknownCause, VolumeError, VolumeLayout, VolumeState,
-    VolumeStatus,
+    AttachCondition, BackupState, InvalidArgument, UnavailableCause, UnknownCause, VolumeError, VolumeLayout,
+    VolumeState, VolumeStatus,
 };
 use crate::{ArrayCommand, Epoch, Timestamp};
 
@@ -38,6 +38,7 @@ pub(super) struct AttachProgress {
     pub has_queried_owner: bool,
     pub standby: Option<Standby>,
     pub labels: LabelProgress,
+    pub backup_state: Option<BackupState>,
 }
 
 impl AttachProgress {
@@ -53,6 +54,7 @@ impl AttachProgress {
             has_queried_owner: false,
             standby: None,
             labels: LabelProgress::new(layout.line_count()),
+            backup_state: None,
         }
     }
 }
@@ -87,6 +89,7 @@ impl<C> VolumeState<C> {
             }
             if array == self.layout.cache_array() {
                 self.commands.push_back((array, ArrayCommand::ScanLabels));
+                self.update_backup_record(epoch);
             }
         }
         match self.status {
@@ -230,7 +233,9 @@ impl<C> VolumeState<C> {
         self.fail_open_operations(&error);
         self.fail_snapshots(&error);
         self.complete_lifecycle_call(Err(convert_error_after_send(&error)));
-        if matches!(error, VolumeError::Fenced { .. }) {
+        // A retirement that this signer has not requested proves a successor too.
+        let is_retired = matches!(error, VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }) if lifecycle.is_retired());
+        if matches!(error, VolumeError::Fenced { .. }) || (is_retired && self.lifecycle_change.is_none()) {
             self.keep_fenced_values();
         }
         self.status = VolumeStatus::Failed(self.convert_attach_error(error));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::BackupPolicy;
 use crate::Limits;
 
 /// Where a single-sector write goes when the protocol allows both arrays.
@@ -52,6 +53,8 @@ pub struct VolumeConfig {
     pub direct_write_backlog: usize,
     #[serde(skip)]
     pub limits: Limits,
+    #[serde(skip)]
+    pub backup_policy: BackupPolicy,
 }
 
 impl Default for VolumeConfig {
@@ -73,6 +76,7 @@ impl Default for VolumeConfig {
             // Enough to fill an entry for each of many homes, so that direct writes share their wakeups.
             direct_write_backlog: 2_048,
             limits: Limits::default(),
+            backup_policy: BackupPolicy::Unchecked,
         }
     }
 }

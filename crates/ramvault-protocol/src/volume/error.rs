@@ -179,6 +179,21 @@ pub enum InvalidArgument {
     ClosedSnapshot,
     #[error("a copy with data has version 0.0, which only an unwritten sector has")]
     UnversionedCopy,
+    /// Only from an attach, which has fenced nobody.
+    #[error(
+        "this volume has had backups, and this signer would end them; pass --backup-dir and --backup-recipient, or --no-backups"
+    )]
+    BackupsRequired,
+    /// Only from an attach, which has fenced nobody.
+    #[error(
+        "another signer has replaced a backup recipient of this one, whose identity may be destroyed; pass that signer's --backup-recipient"
+    )]
+    ReplacedBackupRecipient,
+    /// Only from the close of a fenced signer.
+    #[error(
+        "the volume is retired, and has taken this signer's only copy of lost sectors; before you erase it, run `ramvault export --retired`, and restore that backup into its successor"
+    )]
+    RestoredIntoRetiredVolume,
 }
 
 fn get_advice(lifecycle: Lifecycle) -> &'static str {

@@ -201,12 +201,13 @@ impl<C> VolumeState<C> {
 
     fn finish_lifecycle_change(&mut self) {
         self.complete_lifecycle_call(Ok(Outcome::LifecycleChanged));
-        let Some(LifecycleChange { lifecycle, .. }) = self.lifecycle_change.take() else { return };
+        let Some(LifecycleChange { lifecycle, .. }) = self.lifecycle_change else { return };
         if lifecycle.is_retired() {
             self.fail_volume(InvalidArgument::InactiveVolume { lifecycle }.into());
         } else if let Some(config) = self.serving_config.take_if(|_| lifecycle == Lifecycle::Active) {
             self.apply_config(config);
         }
+        self.lifecycle_change = None;
     }
 
     pub(super) fn get_lifecycle_deadline(&self) -> Option<Timestamp> {

@@ -13,6 +13,7 @@
 mod admission;
 mod array;
 mod attach;
+mod backup_record;
 mod barrier;
 mod bulk;
 mod change_log;
@@ -68,6 +69,7 @@ mod write;
 mod write_back;
 mod write_back_queue;
 
+pub use backup_record::{BackupPolicy, BackupRecord, BackupState, RecipientId};
 pub use config::{VolumeConfig, WriteRouting};
 pub use delay_estimate::DelayEstimate;
 pub use error::{

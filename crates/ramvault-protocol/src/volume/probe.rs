@@ -244,6 +244,9 @@ impl<C> VolumeState<C> {
         let is_probing = self.status == VolumeStatus::Attaching
             && self.attach.first_array.is_none()
             && self.attach.purpose != Purpose::Survey;
+        if is_probing && let Err(cause) = self.check_backup_policy() {
+            return self.fail_volume(cause.into());
+        }
         // A request for ownership could arrive just after the activation of this array, and before that of the homes.
         // A standby waits for a connected importer, whose cutover retires the source before it activates this volume.
         if is_probing && self.is_importing(cache) && !self.is_awaiting_owner_exit() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{VolumeConfig, VolumeLayout, VolumeState, VolumeStatus};
-use crate::{ArrayCommand, Timestamp};
+use crate::{ArrayCommand, Epoch, Timestamp};
 
 /// Members report the owner's session only in answer to a request.
 const INQUIRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -14,13 +14,29 @@ pub(super) struct Standby {
     next_inquiry_time: Timestamp,
     /// Since when every report of the cache array has shown the owner absent.
     absent_since: Option<Timestamp>,
+    /// An owner with a higher epoch must also have detached. If it is `None`, the first report sets it to its own.
+    max_abandoned_epoch: Option<Epoch>,
 }
 
 impl<C> VolumeState<C> {
     /// `attach_timeout` bounds the first contact with the cache array, and the attach itself.
     pub fn new_standby(layout: VolumeLayout, config: VolumeConfig, now: Timestamp) -> Self {
+        Self::new_detach_standby(layout, config, Some(Epoch::MAX), now)
+    }
+
+    /// A standby that will not serve, and so also spares an owner that has lost its sessions without detaching.
+    ///
+    /// The caller's own earlier attach may not have detached either. `max_abandoned_epoch` is its epoch, 0 if there was
+    /// none, or `None` for the epoch that the members report first.
+    pub fn new_detach_standby(
+        layout: VolumeLayout,
+        config: VolumeConfig,
+        max_abandoned_epoch: Option<Epoch>,
+        now: Timestamp,
+    ) -> Self {
         let mut state = Self::new(layout, VolumeConfig { may_fence_signer: false, ..config }, now);
-        state.attach.standby = Some(Standby { next_inquiry_time: now, absent_since: None });
+        state.attach.standby =
+            Some(Standby { next_inquiry_time: now, absent_since: None, max_abandoned_epoch });
         state
     }
 
@@ -33,7 +49,10 @@ impl<C> VolumeState<C> {
     pub(super) fn observe_owner(&mut self) {
         let probe = self.arrays[self.layout.cache_array()].probe;
         if let Some(standby) = &mut self.attach.standby {
-            let is_absent = probe.is_some_and(|probe| probe.is_reachable && probe.is_owner_absent);
+            let is_absent = probe.filter(|probe| probe.is_reachable).is_some_and(|probe| {
+                let is_abandoned = probe.epoch <= *standby.max_abandoned_epoch.get_or_insert(probe.epoch);
+                probe.is_owner_absent && (is_abandoned || !probe.may_owner_return)
+            });
             if is_absent && standby.absent_since.is_none() {
                 standby.next_inquiry_time = self.now.saturating_add(INQUIRY_INTERVAL);
             }

@@ -262,6 +262,7 @@ impl<C> VolumeState<C> {
             ArrayEvent::OwnerReport { unavailable_arrays } => self.handle_owner_report(&unavailable_arrays),
             ArrayEvent::LifecycleChanged => self.handle_lifecycle_changed(array),
             ArrayEvent::WrongLifecycle(lifecycle) => self.handle_inactive_array(array, lifecycle),
+            ArrayEvent::BackupRecord(record) => self.handle_backup_record(&record),
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
             ArrayEvent::AwaitingRestore => {
                 self.arrays[array].recovery.has_awaited_restore = true;

@@ -129,6 +129,7 @@ impl ArrayWriter {
             // The challenge stays valid, but the rest described another owner.
             if let Some(presence) = link.presence.as_mut().filter(|_| old_record.owner != self.record.owner) {
                 presence.is_owner_connected = true;
+                presence.has_owner_detached = presence.has_owner_detached.and(Some(false));
             }
         }
         self.lag.restart();
@@ -145,6 +146,7 @@ impl ArrayWriter {
             for slot in self.record.get_occupied_slots().iter() {
                 self.send_to_slot(slot, Body::Record(self.record.clone()));
                 self.announce_export(slot);
+                self.send_backup_record(slot);
             }
             self.restart_reads();
             self.scan.restart_ranges();

@@ -32,6 +32,7 @@ pub use self::encoder::{EncodeJob, EncodedEntry, PendingMessage};
 pub use self::label_scan::LabelJob;
 use crate::backoff::find_earliest;
 use crate::message::Body;
+use crate::volume::BackupRecord;
 use crate::{
     ArrayCommand, ArrayEvent, ArrayProbe, Destination, Genesis, MAX_ENTRY_WRITES, Message, NodeKey, Peer,
     Record, Slot, SlotSet, Timestamp, Transmit, Version,
@@ -68,6 +69,7 @@ pub struct ArrayWriter {
 
     state: attach::State,
     has_started_export: bool,
+    backup_record: Option<Arc<BackupRecord>>,
     record: Arc<Record>,
     links: Vec<link::Link>,
     round_trip: link::RoundTrip,
@@ -120,6 +122,7 @@ impl ArrayWriter {
             now,
             state: attach::State::Idle,
             has_started_export: false,
+            backup_record: None,
             links: vec![link::Link::default(); record.slots.len()],
             record,
             round_trip: link::RoundTrip::default(),
@@ -203,6 +206,10 @@ impl ArrayWriter {
                 self.has_started_export = true;
                 self.record.get_occupied_slots().iter().for_each(|slot| self.announce_export(slot));
             }
+            ArrayCommand::SetBackupRecord(record) => {
+                self.backup_record = Some(record);
+                self.record.get_occupied_slots().iter().for_each(|slot| self.send_backup_record(slot));
+            }
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= MAX_ENTRY_WRITES, "an entry cannot hold {} writes", writes.len());
                 for (sector, value) in &writes {
@@ -246,6 +253,7 @@ impl ArrayWriter {
         match (self.record.find_slot(member.key), body) {
             (_, Body::Record(record)) if member.release < record.min_release => {}
             (_, Body::Record(record)) => self.learn_record(record),
+            (_, Body::BackupRecord(record)) => self.handle_backup_record(record),
             _ if segment < self.record.segment => self.send(sender, Body::Record(self.record.clone())),
             _ if segment > self.record.segment => self.send(sender, Body::GetRecord),
             (None, Body::Blank) => self.availability.record_blank(member.key, now, segment),
@@ -293,6 +301,7 @@ impl ArrayWriter {
         if let Some(link) = self.links.get_mut(slot.index()) {
             link.retry_now(now);
             self.announce_export(slot);
+            self.send_backup_record(slot);
         }
     }
 

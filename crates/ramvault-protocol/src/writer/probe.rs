@@ -1,7 +1,11 @@
 //! What members tell a signer before it asks for anything. None of it fences the owner.
 
+use std::sync::Arc;
+
 use super::ArrayWriter;
-use crate::{ArrayEvent, ArrayProbe, SlotSet};
+use crate::message::Body;
+use crate::volume::BackupRecord;
+use crate::{ArrayEvent, ArrayProbe, Slot, SlotSet};
 
 impl ArrayWriter {
     pub(super) fn start_peer_check(&mut self) {
@@ -30,6 +34,33 @@ impl ArrayWriter {
                 >= self.geometry.read_quorum()
     }
 
+    /// Members of an older protocol version cannot tell, and an owner beside them counts as detached.
+    fn may_owner_return(&self) -> bool {
+        let count_answers = |expected| {
+            self.select_slots(|link| {
+                link.presence.is_some_and(|presence| presence.has_owner_detached == Some(expected))
+            })
+            .len()
+        };
+        self.record.owner.is_some()
+            && self.is_owner_absent()
+            && count_answers(true) == 0
+            && count_answers(false) >= self.geometry.read_quorum()
+    }
+
+    pub(super) fn handle_backup_record(&mut self, record: Arc<BackupRecord>) {
+        if !self.is_attached() && record.supersedes(self.backup_record.as_deref()) {
+            self.backup_record = Some(Arc::clone(&record));
+            self.events.push_back(ArrayEvent::BackupRecord(record));
+        }
+    }
+
+    pub(super) fn send_backup_record(&mut self, slot: Slot) {
+        if let Some(record) = self.backup_record.clone().filter(|_| self.is_attached()) {
+            self.send_to_slot(slot, Body::BackupRecord(record));
+        }
+    }
+
     /// Reports each change of the probe's result, once there is one.
     pub(super) fn update_probe(&mut self) {
         // No read quorum avoids this many members.
@@ -46,6 +77,7 @@ impl ArrayWriter {
                 && partitioned_slots.len() >= veto_count,
             is_owner_connected: self.record.owner.is_some() && ownerless_slots.len() < veto_count,
             is_owner_absent: self.is_owner_absent(),
+            may_owner_return: self.may_owner_return(),
             is_owner_report_pending: self.get_report_deadline().is_some(),
             has_peer_quorum: self.has_peer_quorum,
             lifecycle: self.record.lifecycle,

@@ -93,7 +93,10 @@ impl ModelArray {
         connection.is_fenced = !is_owner;
         let event = match command {
             _ if !is_owner => ArrayEvent::Fenced { epoch: self.owner_epoch },
-            ArrayCommand::AnnounceExport | ArrayCommand::RetryNow | ArrayCommand::FinishQueuedWrites => {
+            ArrayCommand::AnnounceExport
+            | ArrayCommand::SetBackupRecord(_)
+            | ArrayCommand::RetryNow
+            | ArrayCommand::FinishQueuedWrites => {
                 return;
             }
             ArrayCommand::CheckPeers

@@ -65,6 +65,7 @@ impl WriterHistory {
             | ArrayCommand::RetryNow
             | ArrayCommand::FinishQueuedWrites
             | ArrayCommand::AnnounceExport
+            | ArrayCommand::SetBackupRecord(_)
             | ArrayCommand::Attach { .. }
             | ArrayCommand::AttachInLifecycle { .. }
             | ArrayCommand::ChangeLifecycle(_) => {}
@@ -219,7 +220,10 @@ impl WriterHistory {
                 self.is_fenced =
                     !(self.may_await_activation && matches!(lifecycle, Lifecycle::Importing { .. }));
             }
-            ArrayEvent::LifecycleChanged | ArrayEvent::MajoritySealed | ArrayEvent::AwaitingRestore => {}
+            ArrayEvent::LifecycleChanged
+            | ArrayEvent::MajoritySealed
+            | ArrayEvent::AwaitingRestore
+            | ArrayEvent::BackupRecord(_) => {}
             ArrayEvent::Probed(_) | ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}
             ArrayEvent::OwnerQuery { .. } | ArrayEvent::OwnerReport { .. } => {}
         }

@@ -181,7 +181,8 @@ impl ArrayWorkload {
             | ArrayEvent::Availability(_)
             | ArrayEvent::Members(_)
             | ArrayEvent::MajoritySealed
-            | ArrayEvent::AwaitingRestore => {}
+            | ArrayEvent::AwaitingRestore
+            | ArrayEvent::BackupRecord(_) => {}
             ArrayEvent::OwnerQuery { .. } | ArrayEvent::OwnerReport { .. } | ArrayEvent::Labels { .. } => {}
         }
     }

@@ -6,6 +6,7 @@
 
 mod attach;
 mod backoffs;
+mod backup_record;
 mod catch_up;
 mod copied_damage;
 mod domains;

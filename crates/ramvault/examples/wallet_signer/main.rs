@@ -46,6 +46,7 @@ struct Arguments {
 struct Settings {
     credential: Credential,
     addresses: Addresses,
+    volume_options: Options,
     backup_options: Option<BackupOptions>,
     is_attached: Arc<AtomicBool>,
 }
@@ -76,7 +77,14 @@ fn main() -> anyhow::Result<()> {
         let (credential, addresses) = load_volume_files(credential_path, addresses_path)?;
         let setup = arguments.backup.prepare_signer((&credential, credential_path.as_ref()), is_standby)?;
         let is_attached = exit_on_backup_conflict(setup.clone());
-        anyhow::Ok(Settings { credential, addresses, backup_options: setup.options, is_attached })
+        let volume_options = Options { backup_policy: setup.policy, ..Options::default() };
+        anyhow::Ok(Settings {
+            credential,
+            addresses,
+            volume_options,
+            backup_options: setup.options,
+            is_attached,
+        })
     };
     match &arguments.words[..] {
         [command, paths @ ..] if command == "link" && paths.len() >= 4 && paths.len() % 2 == 0 => {
@@ -88,8 +96,11 @@ fn main() -> anyhow::Result<()> {
         }
         [command, credential_path, addresses_path] if command == "standby" => {
             let settings = load_settings(credential_path, addresses_path, true)?;
-            let takeover =
-                Volume::wait_for_takeover(&settings.credential, &settings.addresses, Options::default());
+            let takeover = Volume::wait_for_takeover(
+                &settings.credential,
+                &settings.addresses,
+                settings.volume_options.clone(),
+            );
             let volume = ramvault::block_on(takeover)?;
             writeln!(std::io::stderr(), "took over with epoch {}", volume.epoch())?;
             serve_requests(&settings, Some(start_signer(volume, &settings)?))
@@ -149,7 +160,9 @@ fn answer_requests(settings: &Settings, signer: &mut Option<AttachedSigner>) -> 
             // Attaching again would fence the successor in turn.
             Some(error) if error.is_fenced() => bail!("another signer took over"),
             Some(Error::InvalidArgument(
-                cause @ InvalidArgument::InactiveVolume { lifecycle: Lifecycle::Retired { .. } },
+                cause @ (InvalidArgument::InactiveVolume { lifecycle: Lifecycle::Retired { .. } }
+                | InvalidArgument::BackupsRequired
+                | InvalidArgument::ReplacedBackupRecipient),
             )) => bail!("{cause}"),
             _ => {}
         }
@@ -215,7 +228,12 @@ async fn handle_request(
         // A scrape must not fence the signer that serves.
         None if matches!(request, Request::Metrics {}) => return Ok(json!({ "ok": "" })),
         None => signer.insert(start_signer(
-            Volume::attach(&settings.credential, &settings.addresses).await?,
+            Volume::attach_with_options(
+                &settings.credential,
+                &settings.addresses,
+                settings.volume_options.clone(),
+            )
+            .await?,
             settings,
         )?),
     };

@@ -104,6 +104,9 @@ impl Owner {
         if *self.volume.get_status() != VolumeStatus::Attaching
             && let Some(sender) = self.attach_sender.take()
         {
+            if let Some(state) = self.volume.get_backup_state() {
+                self.driver.backup_state.get_or_init(|| state.clone());
+            }
             drop(sender.send(match self.volume.get_status().clone() {
                 VolumeStatus::Failed(error) => Err(self.report_error(error.into())),
                 status => Ok(status),

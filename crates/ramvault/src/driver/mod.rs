@@ -77,8 +77,10 @@ pub(crate) struct Driver {
     pub successor_id: OnceLock<crate::VolumeId>,
     /// When `start_close` was first called. A cutover holds that input.
     pub close_time: OnceLock<Instant>,
-    /// Why the volume will never take the copies that the close has offered.
+    /// Why no serving volume has the copies that the close has offered.
     pub offer_error: OnceLock<crate::Error>,
+    /// Set when the attach or the survey ends, if the volume has had backups.
+    pub backup_state: OnceLock<crate::BackupState>,
 }
 
 impl Driver {
@@ -98,6 +100,7 @@ impl Driver {
             successor_id: OnceLock::new(),
             close_time: OnceLock::new(),
             offer_error: OnceLock::new(),
+            backup_state: OnceLock::new(),
         }
     }
 

@@ -1,7 +1,9 @@
 //! Offers a fenced signer's only copies to the version proof, through a new attach (`journal/only-copy.md`).
 //!
-//! That attach waits like a standby's, and so fences a successor that is only cut off. It therefore starts only at the
-//! close, when somebody has decided to end this signer.
+//! That attach waits until the successor has detached. Members of protocol versions 5 and 6 cannot tell that from a
+//! successor that is only cut off, so it starts only at the close, when somebody has decided to end this signer.
+//!
+//! A retired volume takes the copies too. That changes no sector's value, and `export --retired` then has them.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,13 +12,14 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_util::future::{Either, select};
-use ramvault_protocol::volume::SectorValue;
+use ramvault_protocol::Epoch;
+use ramvault_protocol::volume::{SectorValue, VolumeState};
 
 use super::call::Input;
 use super::owner::Owner;
 use crate::{
-    Addresses, CopyOutcome, Credential, Error, MAX_OFFERED_COPIES, OfferMode, Options, Sector, Volume,
-    block_on,
+    Addresses, CopyOutcome, Credential, Error, InvalidArgument, Lifecycle, MAX_OFFERED_COPIES, OfferMode,
+    Options, RetiredVolume, Sector, Volume, block_on,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,7 +34,7 @@ pub(super) struct Offers {
     queued_copies: Copies,
     /// The number of copies that the thread has, and a sender whose drop ends it.
     thread: Option<(usize, oneshot::Sender<()>)>,
-    /// The copies that a retired or lost volume has refused. They are dropped, and hold no close back.
+    /// The copies that a lost volume has refused. They are dropped, and hold no close back.
     pub refused_count: u64,
 }
 
@@ -62,15 +65,23 @@ impl Owner {
                 learned.iter().for_each(|learned| address.clone_from(learned));
             }
         }
-        let (mut copies, driver) = (offers.queued_copies.clone(), Arc::clone(&self.driver));
+        let mut offer = Offer {
+            credential: files.0.clone(),
+            addresses,
+            copies: offers.queued_copies.clone(),
+            max_abandoned_epoch: Some(0),
+            is_volume_retired: false,
+            needs_export: false,
+        };
+        let driver = Arc::clone(&self.driver);
         let (stop_sender, stop_receiver) = oneshot::channel();
         let run_thread = move || {
             let mut refused_count = 0;
-            if let Err(error) = offer_until_stopped(&files.0, &addresses, &mut copies, stop_receiver) {
+            if let Err(error) = offer.run_until_stopped(stop_receiver) {
                 driver.offer_error.get_or_init(|| error);
-                refused_count = copies.len() as u64;
+                refused_count = offer.copies.len() as u64;
             }
-            drop(copies);
+            drop(offer);
             driver.send_input(Input::OffersFinished { refused_count });
         };
         // Otherwise the copies stay queued, and hold the close back.
@@ -80,51 +91,79 @@ impl Owner {
     }
 }
 
-/// Fails only if the volume will never take `copies`.
-fn offer_until_stopped(
-    credential: &Credential,
-    addresses: &Addresses,
-    copies: &mut Copies,
-    mut stop: oneshot::Receiver<()>,
-) -> Result<(), Error> {
-    loop {
-        match block_on(select(&mut stop, pin!(attach_and_offer(credential, addresses, copies)))) {
-            Either::Left(_) => return Ok(()),
-            // Only a lost cache array, or a retirement, ends the attach in this way.
-            Either::Right((Err(error @ (Error::Lost { .. } | Error::InvalidArgument(_))), _)) => {
-                return Err(error);
-            }
-            Either::Right(_) => {}
-        }
-        if copies.is_empty() {
-            return Ok(());
-        }
-        std::thread::sleep(RETRY_INTERVAL);
-    }
+/// The state of the thread.
+struct Offer {
+    credential: Credential,
+    addresses: Addresses,
+    /// Those that no array has judged.
+    copies: Copies,
+    /// See `VolumeState::new_detach_standby`.
+    max_abandoned_epoch: Option<Epoch>,
+    is_volume_retired: bool,
+    /// Whether the volume may have taken a copy since it is retired.
+    needs_export: bool,
 }
 
-/// Leaves in `copies` those that no array has judged, except those of a lost array.
-async fn attach_and_offer(
-    credential: &Credential,
-    addresses: &Addresses,
-    copies: &mut Copies,
-) -> Result<(), Error> {
-    let options = Options { read_cache_sectors: 0, keep_volume_if_it_fits: false, ..Options::default() };
-    let volume = Volume::wait_for_takeover(credential, addresses, options).await?;
-    let mut remaining_copies = Vec::new();
-    for batch in copies.chunks(MAX_OFFERED_COPIES) {
-        let offer = batch.iter().map(|(sector, value)| (*sector, Sector(value.clone()))).collect();
-        // One home's error fails the whole batch.
-        let outcomes = (volume.offer_copies(offer, OfferMode::Restore).await)
-            .unwrap_or_else(|_| vec![CopyOutcome::Unavailable; batch.len()]);
-        let unjudged = batch.iter().zip(outcomes).filter(|(_, outcome)| *outcome == CopyOutcome::Unavailable);
-        for (copy, read) in Vec::from_iter(unjudged.map(|(copy, _)| (copy, volume.read(copy.0)))) {
-            if !matches!(read.await, Err(Error::Lost { .. })) {
-                remaining_copies.push(copy.clone());
+impl Offer {
+    /// Fails if the volume will never take the remaining copies, or has taken some that its successor lacks.
+    fn run_until_stopped(&mut self, mut stop: oneshot::Receiver<()>) -> Result<(), Error> {
+        while !self.copies.is_empty() {
+            match block_on(select(&mut stop, pin!(self.attach_and_offer()))) {
+                Either::Left(_) => return Ok(()),
+                // Only a lost cache array ends the attach in this way.
+                Either::Right((Err(error @ Error::Lost { .. }), _)) => return Err(error),
+                Either::Right(_) => {}
+            }
+            if !self.copies.is_empty() {
+                std::thread::sleep(RETRY_INTERVAL);
             }
         }
+        if self.needs_export { Err(InvalidArgument::RestoredIntoRetiredVolume.into()) } else { Ok(()) }
     }
-    *copies = remaining_copies;
-    // It has loaded only lines of other signers, and must leave the volume to the next one.
-    volume.force_close(Duration::MAX).await.map(drop)
+
+    /// Returns `None` if the attach must be repeated.
+    async fn attach_volume(&mut self) -> Result<Option<Volume>, Error> {
+        let (credential, addresses) = (&self.credential, &self.addresses);
+        let options = Options { read_cache_sectors: 0, keep_volume_if_it_fits: false, ..Options::default() };
+        if self.is_volume_retired {
+            let volume = RetiredVolume::attach_if_permitted(credential, addresses, options, false).await?;
+            return Ok(volume.map(|volume| volume.0));
+        }
+        let epoch = self.max_abandoned_epoch;
+        let create_state = |layout, config, now| VolumeState::new_detach_standby(layout, config, epoch, now);
+        let result = Volume::attach_with_state(credential, addresses, &options, create_state).await;
+        match &result {
+            Ok(volume) => self.max_abandoned_epoch = Some(volume.epoch()),
+            Err(Error::OutcomeUnknown { .. }) => self.max_abandoned_epoch = None,
+            Err(Error::InvalidArgument(InvalidArgument::InactiveVolume {
+                lifecycle: Lifecycle::Retired { .. },
+            })) => self.is_volume_retired = true,
+            Err(_) => {}
+        }
+        result.map(Some)
+    }
+
+    /// Also gives up the copies of a lost array.
+    async fn attach_and_offer(&mut self) -> Result<(), Error> {
+        let Some(volume) = self.attach_volume().await? else { return Ok(()) };
+        let mut remaining_copies = Vec::new();
+        for batch in self.copies.chunks(MAX_OFFERED_COPIES) {
+            let offer = batch.iter().map(|(sector, value)| (*sector, Sector(value.clone()))).collect();
+            let result = volume.offer_copies(offer, OfferMode::Restore).await;
+            self.needs_export |= self.is_volume_retired
+                && result.as_ref().map_or(true, |outcomes| outcomes.contains(&CopyOutcome::Restored));
+            // One home's error fails the whole batch.
+            let outcomes = result.unwrap_or_else(|_| vec![CopyOutcome::Unavailable; batch.len()]);
+            let unjudged =
+                batch.iter().zip(outcomes).filter(|(_, outcome)| *outcome == CopyOutcome::Unavailable);
+            for (copy, read) in Vec::from_iter(unjudged.map(|(copy, _)| (copy, volume.read(copy.0)))) {
+                if !matches!(read.await, Err(Error::Lost { .. })) {
+                    remaining_copies.push(copy.clone());
+                }
+            }
+        }
+        self.copies = remaining_copies;
+        // It has loaded only lines of other signers, and must leave the volume to the next one.
+        volume.force_close(Duration::MAX).await.map(drop)
+    }
 }

@@ -165,6 +165,7 @@ fn restore_every_sector(
         source: key.volume_id,
         source_capacity: newest.capacity,
         backup_version: newest.version,
+        backup_state: Some(newest.create_backup_state()),
         target: (target_credential, &target.get_addresses()),
         attach_timeout: ATTACH_TIMEOUT,
         report_progress: &create_progress_reporter(),

@@ -97,6 +97,8 @@ fn after_a_power_cut_a_new_volume_serves_nothing_until_it_is_accepted() {
     assert_eq!(block_on(volume.accept_sectors(0..SECTOR_COUNT)), Ok(SECTOR_COUNT));
     assert_sectors(&volume, 2..SECTOR_COUNT - 1, 1);
     assert_eq!(volume.read(DELETED_WALLET).wait().unwrap().state(), ramvault::SectorState::Discarded);
+    let output = cluster.run(&["serve", "--force", "--socket", &store.get_path("socket")]);
+    assert_refusal(output, "this signer would end them");
     let mut signer = start_signer_with_backups(&cluster, &store, &[]);
     let balance = signer.call_until_final(&json!({"show": {"wallet": WALLET}}))["balance"].clone();
     assert!(balance == 90 || balance == 80, "{balance}");

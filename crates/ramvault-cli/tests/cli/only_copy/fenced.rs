@@ -1,9 +1,9 @@
 //! A signer that was paused during a majority seal, and is fenced with the only copy of a home.
 
-use ramvault::{InvalidArgument, Lifecycle};
 use ramvault_host::ClusterStatus;
 
 use super::*;
+use crate::backup::{BackupStore, get_directory};
 use crate::support::LITERAL;
 use crate::support::deployment::TestDeployment;
 
@@ -131,8 +131,7 @@ fn a_fenced_signers_sessions_with_a_home_do_not_refuse_an_unforced_attach() {
     cluster.wait_for_status(|status| {
         status.arrays[HOME].members.iter().any(|member| member.report.is_signer_connected)
     });
-    let socket_path = cluster.directory().join("second.sock");
-    Server::spawn(cluster.command("serve").arg("--socket").arg(socket_path)).wait_for_line("Serving");
+    start_second_serve(&cluster);
     wait_for_metric(address, &format!("ramvault_client_only_copy_sectors {}", SECTOR_COUNT / 2));
 }
 
@@ -154,28 +153,81 @@ fn a_fenced_example_signer_answers_while_its_close_waits() {
 }
 
 #[test]
-fn a_server_reports_the_copies_that_a_retired_volume_refuses() {
+fn a_server_reports_the_copies_that_a_lost_cache_array_refuses() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     let (mut server, successor) = start_fenced_serve(&cluster);
-    block_on(successor.retire()).unwrap();
+    block_on(successor.close()).unwrap();
+    cluster.kill_members(&Vec::from_iter((0..7).map(|slot| (CACHE, slot))));
+    cluster.wait_for_status(|status| status.arrays[CACHE].state == ArrayState::Lost);
     server.terminate();
-    let line = server.wait_for_line("dropped what may be the only copy of 64 sectors");
-    let cause = InvalidArgument::InactiveVolume { lifecycle: Lifecycle::Retired { successor: None } };
-    assert!(line.contains(&cause.to_string()), "{line}");
+    server.wait_for_line("dropped what may be the only copy of 64 sectors");
     assert_eq!(server.wait_for_exit(), Some(1));
 }
 
-/// `journal/bugs/closing-signer-fences-a-cut-off-successor.md`.
 #[test]
-#[should_panic(expected = "the closing server has fenced its paused successor")]
+fn the_copies_of_a_fenced_server_reach_the_target_of_an_earlier_migration() {
+    // The first server learns of its successor only after the retirement, and the second waits in its close meanwhile.
+    for is_online in [false, true] {
+        let (source, store) = (TestCluster::start(1, SECTOR_COUNT), BackupStore::create());
+        let target = source.start_target(1, SECTOR_COUNT);
+        let [source_path, target_path] = [&source, &target].map(get_directory);
+        let mut server = if is_online {
+            let (server, successor) = start_fenced_serve(&source);
+            server.terminate();
+            server.wait_for_line(WARNING);
+            let (credential, addresses) =
+                (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
+            successor.migrate_to(&OnlineMigrationSpec::new(&credential, &addresses)).unwrap();
+            block_on(successor.close()).unwrap();
+            server
+        } else {
+            block_on(fill_home(&source).close()).unwrap();
+            let (server, address) = start_loaded_serve(&source);
+            pause_and_recover_homes(&source, &server);
+            assert_success(source.run(&["migrate", "--force", "--to", target_path]));
+            send_signal(server.child.id(), Signal::CONT);
+            wait_for_metric(address, "ramvault_client_fenced 1");
+            server.terminate();
+            server
+        };
+        server.wait_for_line("run `ramvault export --retired`");
+        assert_eq!(server.wait_for_exit(), Some(1));
+        let [recipient, output] = ["identity.pub", "backups"].map(|name| store.get_path(name));
+        assert_success(source.run(&["export", "--retired", "--recipient", &recipient, "--output", &output]));
+        let report = store.restore(&["--dir", target_path, "--volume-key", source_path]);
+        assert_eq!(report["restored_count"], SECTOR_COUNT);
+        assert_no_sector_is_lost(&target.attach());
+    }
+}
+
+#[test]
+fn a_closing_server_offers_its_copies_once_a_command_has_followed_a_killed_successor() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let (mut server, first_successor) = start_fenced_serve(&cluster);
+    block_on(first_successor.close()).unwrap();
+    drop(start_second_serve(&cluster));
+    cluster.wait_for_status(|status| !status.is_signer_connected());
+    server.terminate();
+    server.wait_for_line("run `ramvault list-lost`");
+    assert_success(cluster.run(&["list-lost"]));
+    assert_eq!(server.wait_for_exit(), Some(0));
+    assert_no_sector_is_lost(&cluster.attach());
+}
+
+fn start_second_serve(cluster: &TestCluster) -> Server {
+    let socket_path = cluster.directory().join("second.sock");
+    let server = Server::spawn(cluster.command("serve").arg("--socket").arg(socket_path));
+    server.wait_for_line("Serving");
+    server
+}
+
+#[test]
 fn a_closing_server_spares_a_paused_successor_that_has_rewritten_every_sector() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     let (server, first_successor) = start_fenced_serve(&cluster);
     (0..SECTOR_COUNT).for_each(|sector| _ = first_successor.write(sector, b"new").wait().unwrap());
     block_on(first_successor.close()).unwrap();
-    let socket_path = cluster.directory().join("second.sock");
-    let successor = Server::spawn(cluster.command("serve").arg("--socket").arg(socket_path));
-    successor.wait_for_line("Serving");
+    let successor = start_second_serve(&cluster);
     let epoch = get_cache_epoch(&cluster.get_status());
     server.terminate();
     send_signal(successor.child.id(), Signal::STOP);

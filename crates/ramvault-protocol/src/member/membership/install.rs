@@ -104,6 +104,14 @@ impl Member {
             return;
         }
 
+        // No signer may be attached until every present member has been replaced.
+        for slot in self.list_other_addresses().iter() {
+            if self.record.slots[slot.index()] != old_record.slots[slot.index()]
+                && let Some(joiner) = self.record.get_destination(slot)
+            {
+                self.send_backup_record(joiner);
+            }
+        }
         // The owner waits for this record, and its predecessor should stop.
         let predecessor = old_record.owner.filter(|&owner| Some(owner) != self.record.owner);
         for owner in [self.record.owner, predecessor].into_iter().flatten() {

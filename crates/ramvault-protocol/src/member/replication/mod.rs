@@ -8,14 +8,16 @@ mod sequence;
 mod writes;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 pub(super) use self::labels::ReplyKind;
 use self::reply_hold::ReplyHold;
 pub(super) use self::sequence::Sequence;
 use self::writes::WriterLink;
 use super::Member;
-use crate::message::Fetch;
-use crate::{Message, NodeKey, Timestamp, Version};
+use crate::message::{Body, Fetch};
+use crate::volume::BackupRecord;
+use crate::{Destination, Message, NodeKey, Timestamp, Version};
 
 pub(super) struct Replication {
     writer: WriterLink,
@@ -27,6 +29,7 @@ pub(super) struct Replication {
     detached_owner: Option<NodeKey>,
     /// Whether any owner has reported an online migration.
     is_migration_source: bool,
+    backup_record: Option<Arc<BackupRecord>>,
 }
 
 impl Replication {
@@ -38,6 +41,7 @@ impl Replication {
             is_owner_connected: true,
             detached_owner: None,
             is_migration_source: false,
+            backup_record: None,
         }
     }
 
@@ -113,5 +117,17 @@ impl Member {
     /// Tells the member whether the owner in its record has a session. Members only report it to signers.
     pub fn set_owner_connected(&mut self, is_connected: bool) {
         self.replication.is_owner_connected = is_connected;
+    }
+
+    pub(super) fn handle_backup_record(&mut self, record: Arc<BackupRecord>) {
+        if record.supersedes(self.replication.backup_record.as_deref()) {
+            self.replication.backup_record = Some(record);
+        }
+    }
+
+    pub(super) fn send_backup_record(&mut self, destination: Destination) {
+        if let Some(record) = self.replication.backup_record.clone() {
+            self.send(destination, Body::BackupRecord(record));
+        }
     }
 }

@@ -109,7 +109,11 @@ impl Member {
             is_spare_memory_full: self.storage.spare_count() >= self.spare_limit,
             has_peer_quorum: Some(has_peer_quorum),
             is_missing_ranges: self.is_refill_blocked(),
+            has_owner_detached: Some(
+                self.replication.detached_owner().is_some_and(|key| self.record.is_owner(key)),
+            ),
         };
+        self.send_backup_record(Destination::Node(key));
         self.send(Destination::Node(key), Body::Presence(presence));
     }
 }
