@@ -22,3 +22,5 @@
 - Increments of format 1 do not list the lost sectors that they did not read.
 
 **Tests.** `a_salvage_adds_newer_copies_after_an_outage_that_spans_full_backups` and `a_salvage_adds_newer_copies_of_lost_sectors_that_increments_did_not_read_again`.
+
+Those limits ended with [a comparison in the reader](salvage-guessed-which-copy-is-newer.md), which replaced this fix.

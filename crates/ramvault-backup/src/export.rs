@@ -7,7 +7,6 @@ use ramvault::{
     block_on,
 };
 
-use crate::salvage::SalvageFilter;
 use crate::staging::delete_abandoned_directories;
 use crate::{
     AsRecord, Backup, BackupError, BackupOptions, BackupWriter, Catalog, Chain, Content, Position, Record,
@@ -35,7 +34,26 @@ impl AsRecord for ScanItem {
             ScanValue::Erased => (None, Content::Erased, false),
         };
         let sector = self.sector.try_into().expect("a sector's header has its index in 32 bits");
-        Record { sector, version: version.unwrap_or(Version::UNWRITTEN), content, is_unverified }
+        Record {
+            sector,
+            version: version.unwrap_or(Version::UNWRITTEN),
+            content,
+            is_unverified,
+            may_be_outdated: false,
+        }
+    }
+}
+
+/// A sector of a scan, and the version from which a stored value is newer than every earlier backup's.
+struct ExportedItem(ScanItem, Version);
+
+impl AsRecord for ExportedItem {
+    fn as_record(&self) -> Record<'_> {
+        let record = self.0.as_record();
+        Record {
+            may_be_outdated: matches!(self.0.value, ScanValue::Stored(_)) && record.version < self.1,
+            ..record
+        }
     }
 }
 
@@ -94,7 +112,8 @@ pub fn export_salvage(
     let mut export = Export::start_next(snapshot, key, &mut catalog, chain.as_ref(), options)?;
     export.writer.manifest.unix_time_ms =
         catalog.find_newest_complete_backup().map_or(0, |backup| backup.manifest.unix_time_ms);
-    export.salvage_filter = chain.map(|chain| SalvageFilter::new(&mut catalog, &chain));
+    export.min_current_version =
+        chain.map_or(Version::UNWRITTEN, |chain| chain.get_newest().manifest.version);
     export.write_backup(|sector_count| {
         report_progress(sector_count);
         Ok(())
@@ -126,7 +145,9 @@ impl Catalog {
 pub(crate) struct Export {
     scan: Scan,
     writer: BackupWriter,
-    salvage_filter: Option<SalvageFilter>,
+    /// Without the cache array, a home's copy below this version can be older than a backup's. Only the reader can
+    /// decrypt that one, so it compares them.
+    min_current_version: Version,
 }
 
 impl Export {
@@ -166,7 +187,7 @@ impl Export {
             Position::IncrementOf(parent) => snapshot.scan_changes(parent.manifest.version, extra_sectors),
             Position::NewChain | Position::FullAfter(_) => snapshot.scan(),
         };
-        Ok(Self { scan, writer, salvage_filter: None })
+        Ok(Self { scan, writer, min_current_version: Version::UNWRITTEN })
     }
 
     /// `check_progress` gets the number of sectors read so far. Its error ends the backup.
@@ -180,13 +201,11 @@ impl Export {
             sector_count += batch.as_ref().map_or(0, Vec::len) as u64;
             check_progress(sector_count).map(|()| batch)
         };
-        let is_included =
-            |item: &ScanItem| self.salvage_filter.as_ref().is_none_or(|filter| filter.is_included(item));
         let batches = std::iter::from_fn(|| read_batch().transpose()).fuse();
         self.writer.write_backup(batches.flat_map(|batch| {
             let (items, error) =
                 batch.map_or_else(|error| (Vec::new(), Some(Err(error))), |items| (items, None));
-            items.into_iter().filter(is_included).map(Ok).chain(error)
+            items.into_iter().map(|item| Ok(ExportedItem(item, self.min_current_version))).chain(error)
         }))
     }
 }

@@ -38,7 +38,6 @@ mod recipient_history;
 mod record;
 mod restore;
 mod retention;
-mod salvage;
 mod sector_stream;
 mod signer_setup;
 mod staging;

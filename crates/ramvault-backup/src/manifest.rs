@@ -94,8 +94,8 @@ pub struct Manifest {
 /// What a backup asserts about the sectors of which it has no state, so that a search for them can skip it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Coverage {
-    /// Of a full backup: its lost and missing sectors. Of an increment: those of the newest full backup, and the lost
-    /// sectors of the increments since, for which it has no state either.
+    /// Of a full backup: its lost and missing sectors. Of an increment: those of the newest full backup for
+    /// which it has no state either.
     pub absent_sectors: RoaringBitmap,
     /// Of a full backup: where the search for `absent_sectors` continues. Of an increment: the newest full backup,
     /// with no sectors, so that its removal is detected.

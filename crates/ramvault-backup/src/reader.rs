@@ -125,11 +125,18 @@ pub(crate) struct PartResults<T> {
     /// Part `index` comes from `receivers[index % receivers.len()]`.
     receivers: Vec<Receiver<Result<T, BackupError>>>,
     indexes: std::ops::Range<usize>,
+    /// Each part's backup, and its index there.
+    parts: Arc<[(Arc<Backup>, usize)]>,
 }
 
 impl<T> PartResults<T> {
     pub fn get_remaining_count(&self) -> usize {
         self.indexes.len()
+    }
+
+    /// Returns the backup of the last result.
+    pub fn get_last_backup(&self) -> &Arc<Backup> {
+        &self.parts[self.indexes.start - 1].0
     }
 }
 
@@ -170,5 +177,6 @@ fn read_parts<'a, T: Send + 'static>(
     Ok(PartResults {
         receivers: receivers.map_err(BackupError::from_thread_failure)?,
         indexes: 0..parts.len(),
+        parts,
     })
 }

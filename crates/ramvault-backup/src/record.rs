@@ -1,7 +1,7 @@
 //! The plaintext of a part: a sequence of records, each the state of one sector.
 //!
 //! A record is, little-endian, the sector (4 bytes), the epoch (4), the counter (8) and the kind (1), whose highest bit
-//! marks an unverified sector. The sector's 4,096 bytes follow if it is written.
+//! marks an unverified sector, and whose next one a state that may be outdated. The sector's 4,096 bytes follow if it is written.
 
 use std::io::{self, Write};
 
@@ -11,6 +11,7 @@ use crate::Defect;
 
 const HEADER_BYTES: usize = 17;
 const UNVERIFIED_BIT: u8 = 0x80;
+const OUTDATED_BIT: u8 = 0x40;
 pub(crate) const MAX_RECORD_BYTES: usize = HEADER_BYTES + SECTOR_BYTES;
 
 /// The state of one sector in a backup.
@@ -24,6 +25,8 @@ pub struct Record<'a> {
     pub content: Content<'a>,
     /// Whether it came from an earlier restore, and the application had not accepted it.
     pub is_unverified: bool,
+    /// Whether an earlier backup may have a newer state, which then applies. Only a salvage writes such a record.
+    pub may_be_outdated: bool,
 }
 
 /// What a sector holds in a backup.
@@ -100,7 +103,9 @@ impl<'a> Record<'a> {
         header[..4].copy_from_slice(&self.sector.to_le_bytes());
         header[4..8].copy_from_slice(&self.version.epoch.to_le_bytes());
         header[8..16].copy_from_slice(&self.version.counter.to_le_bytes());
-        header[16] = self.content.get_kind() | if self.is_unverified { UNVERIFIED_BIT } else { 0 };
+        header[16] = self.content.get_kind()
+            | if self.is_unverified { UNVERIFIED_BIT } else { 0 }
+            | if self.may_be_outdated { OUTDATED_BIT } else { 0 };
         output.write_all(&header)?;
         output.write_all(self.get_data().unwrap_or_default())
     }
@@ -111,7 +116,7 @@ impl<'a> Record<'a> {
         let epoch = u32::from_le_bytes(*take_bytes(input)?);
         let counter = u64::from_le_bytes(*take_bytes(input)?);
         let &[flagged_kind] = take_bytes(input)?;
-        let content = match flagged_kind & !UNVERIFIED_BIT {
+        let content = match flagged_kind & !(UNVERIFIED_BIT | OUTDATED_BIT) {
             0 => Content::Unwritten,
             1 => Content::Written(take_bytes(input)?),
             2 => Content::Discarded,
@@ -121,7 +126,8 @@ impl<'a> Record<'a> {
             kind => return Err(Defect::Malformed(format!("sector {sector} has the unknown kind {kind}"))),
         };
         let is_unverified = flagged_kind & UNVERIFIED_BIT != 0;
-        Ok(Self { sector, version: Version { epoch, counter }, content, is_unverified })
+        let may_be_outdated = flagged_kind & OUTDATED_BIT != 0;
+        Ok(Self { sector, version: Version { epoch, counter }, content, is_unverified, may_be_outdated })
     }
 }
 

@@ -9,17 +9,21 @@ use roaring::RoaringBitmap;
 
 use crate::fallback::FallbackQueue;
 use crate::reader::PartResults;
-use crate::{Backup, BackupError, BackupReader, Catalog, Chain, Content, Defect, Fallback, Part, Record};
+use crate::{
+    Backup, BackupError, BackupName, BackupReader, Catalog, Chain, Content, Defect, Fallback, Part, Record,
+};
 
 /// The newest backed-up state of each sector, once. A sector that it omits is unwritten in that state.
 ///
 /// Only an erased sector hides its copies in earlier backups. For a lost or missing one, the stream gives the newest
 /// earlier state, with that state's version. The sector stays lost or missing if there is none, or if that state has no
 /// body and a later write is known. The stream fails if a backup that may have a newer state cannot be read.
+///
+/// A salvaged copy that may be outdated starts the same search, and the newer of the two states applies.
 pub struct SectorStream<'a> {
     reader: &'a BackupReader,
     catalog: Catalog,
-    /// `None` once every sector is given.
+    /// `None` once every search has ended.
     search: Option<Search>,
     queue: FallbackQueue,
     /// The sectors that the newest chain has a record of.
@@ -27,7 +31,19 @@ pub struct SectorStream<'a> {
     /// Each is a lost or missing record, with the highest version that any such record of the sector has.
     undecided_records: BTreeMap<u32, Record<'static>>,
     missing_sectors: RoaringBitmap,
+    salvage: Salvage,
     part_count: u64,
+}
+
+/// The salvaged copies that may be outdated. Their bodies could fill the memory, so their parts are read again last.
+#[derive(Default)]
+struct Salvage {
+    /// The highest version of each undecided sector's copies.
+    versions: BTreeMap<u32, Version>,
+    /// The sectors whose copy is known to be the newest state, so that their search has ended.
+    newest_sectors: RoaringBitmap,
+    backups: BTreeMap<BackupName, Arc<Backup>>,
+    parts: Option<PartResults<Part>>,
 }
 
 /// The read of one chain, newest backup first.
@@ -73,6 +89,7 @@ impl<'a> SectorStream<'a> {
             seen_sectors: RoaringBitmap::new(),
             undecided_records: BTreeMap::new(),
             missing_sectors: RoaringBitmap::new(),
+            salvage: Salvage::default(),
             part_count: 0,
         })
     }
@@ -80,7 +97,7 @@ impl<'a> SectorStream<'a> {
     /// Calls `visit` for each sector that the next part decides. Returns false once every sector has been given.
     pub fn read_part(&mut self, visit: impl FnMut(Record<'_>)) -> Result<bool, BackupError> {
         self.check_omitted_fulls()?;
-        let Some(search) = &mut self.search else { return Ok(false) };
+        let Some(search) = &mut self.search else { return self.read_salvaged_part(visit) };
         let is_finished = search.sectors.as_ref().is_some_and(RoaringBitmap::is_empty);
         match (if is_finished { None } else { search.parts.next() }, &search.sectors) {
             (Some(Ok(part)), sectors) => {
@@ -95,10 +112,27 @@ impl<'a> SectorStream<'a> {
                 self.finish_search(search);
                 self.search = self.start_next_search()?;
                 if self.search.is_none() {
-                    mem::take(&mut self.undecided_records).into_values().for_each(visit);
+                    self.salvage.parts = Some(self.reader.decrypt_parts(self.salvage.backups.values())?);
                 }
             }
         }
+        Ok(true)
+    }
+
+    /// Gives the salvaged copies that no earlier state has replaced, and after the last part every undecided sector.
+    fn read_salvaged_part(&mut self, visit: impl FnMut(Record<'_>)) -> Result<bool, BackupError> {
+        let Some(parts) = &mut self.salvage.parts else { return Ok(false) };
+        let Some(part) = parts.next().transpose()? else {
+            self.salvage.parts = None;
+            mem::take(&mut self.undecided_records).into_values().for_each(visit);
+            return Ok(true);
+        };
+        let decide_copy = |record| {
+            let Record { sector, version, may_be_outdated, .. } = record;
+            let is_newest = may_be_outdated && self.salvage.versions.get(&sector) == Some(&version);
+            is_newest.then(|| self.apply_earlier_state(Record { may_be_outdated: false, ..record })).flatten()
+        };
+        part.iter_records().filter_map(decide_copy).for_each(visit);
         Ok(true)
     }
 
@@ -111,6 +145,7 @@ impl<'a> SectorStream<'a> {
         {
             let is_needed = |sector: &u32| {
                 self.undecided_records.contains_key(sector)
+                    && !self.salvage.newest_sectors.contains(*sector)
                     && search.sectors.as_ref().is_none_or(|sectors| sectors.contains(*sector))
             };
             let sectors = RoaringBitmap::from_iter(full.sectors.iter().filter(is_needed));
@@ -124,31 +159,53 @@ impl<'a> SectorStream<'a> {
 
     /// Returns the sector's state, if `record`, which is older than all before it, decides that.
     fn decide_sector<'r>(&mut self, record: Record<'r>) -> Option<Record<'r>> {
-        let (sector, searched_sectors) = (record.sector, &mut self.search.as_mut()?.sectors);
-        match searched_sectors {
+        let (sector, search) = (record.sector, self.search.as_mut()?);
+        match &search.sectors {
             None if self.seen_sectors.insert(sector) => {
-                let content = match record.content {
-                    Content::Lost => Content::Lost,
-                    Content::Missing => Content::Missing,
+                let (version, content) = match record.content {
+                    _ if record.may_be_outdated => (Version::UNWRITTEN, Content::Missing),
+                    Content::Lost => (record.version, Content::Lost),
+                    Content::Missing => (record.version, Content::Missing),
                     _ => return Some(record),
                 };
-                self.missing_sectors.extend((content == Content::Missing).then_some(sector));
-                let Record { version, is_unverified, .. } = record;
-                self.undecided_records.insert(sector, Record { sector, version, content, is_unverified });
-                return None;
+                self.missing_sectors.extend((record.content == Content::Missing).then_some(sector));
+                let is_unverified = record.is_unverified;
+                let undecided = Record { sector, version, content, is_unverified, may_be_outdated: false };
+                self.undecided_records.insert(sector, undecided);
             }
             Some(sectors) if !sectors.contains(sector) => return None,
             _ => {}
         }
+        let undecided = self
+            .undecided_records
+            .get_mut(&sector)
+            .filter(|_| !self.salvage.newest_sectors.contains(sector))?;
         if record.content.is_unknown() {
-            let undecided = self.undecided_records.get_mut(&sector)?;
             if record.version > undecided.version {
                 (undecided.version, undecided.content) = (record.version, Content::Lost);
             }
             return None;
         }
-        searched_sectors.as_mut().map(|sectors| sectors.remove(sector));
-        let undecided = self.undecided_records.remove(&sector)?;
+        if record.may_be_outdated {
+            let backup = search.parts.get_last_backup();
+            self.salvage.backups.entry(backup.manifest.get_name()).or_insert_with(|| Arc::clone(backup));
+            let version = self.salvage.versions.entry(sector).or_insert(record.version);
+            *version = record.version.max(*version);
+            return None;
+        }
+        search.sectors.as_mut().map(|sectors| sectors.remove(sector));
+        // An erased record has no version. The home's copy follows it, because the erasure waited for that home.
+        if self.salvage.versions.get(&sector).is_some_and(|&version| version > record.version) {
+            self.salvage.newest_sectors.insert(sector);
+            return None;
+        }
+        self.apply_earlier_state(record)
+    }
+
+    /// Decides an undecided sector, whose newest backed-up state is `record`.
+    fn apply_earlier_state<'r>(&mut self, record: Record<'r>) -> Option<Record<'r>> {
+        let undecided = self.undecided_records.remove(&record.sector)?;
+        self.salvage.versions.remove(&record.sector);
         Some(match record.content {
             Content::Written(_) => record,
             Content::Discarded | Content::Unwritten if record.version >= undecided.version => record,
@@ -159,7 +216,8 @@ impl<'a> SectorStream<'a> {
 
     /// Queues the search's undecided sectors for earlier chains, except those that its full backup proves unwritten.
     fn finish_search(&mut self, Search { oldest_backup, sectors, has_gap, .. }: Search) {
-        let sectors = sectors.unwrap_or_else(|| self.undecided_records.keys().copied().collect());
+        let sectors = sectors.unwrap_or_else(|| self.undecided_records.keys().copied().collect())
+            - &self.salvage.newest_sectors;
         if has_gap {
             let name = self.catalog.iter_names_before(oldest_backup.manifest.get_name()).next_back();
             return name.into_iter().for_each(|name| {
@@ -168,6 +226,7 @@ impl<'a> SectorStream<'a> {
         }
         for sector in &sectors - oldest_backup.manifest.list_unknown_sectors() {
             if self.undecided_records.get(&sector).is_some_and(|record| record.version == Version::UNWRITTEN)
+                && !self.salvage.versions.contains_key(&sector)
             {
                 self.undecided_records.remove(&sector);
             }
@@ -178,8 +237,18 @@ impl<'a> SectorStream<'a> {
     fn start_next_search(&mut self) -> Result<Option<Search>, BackupError> {
         while let Some(fallback) = self.queue.pop_newest() {
             // A sector can have two references: to a chain, and to that chain's full backup.
-            let sectors =
-                fallback.sectors.iter().filter(|sector| self.undecided_records.contains_key(sector));
+            let version = self.catalog.load_backup(fallback.name).ok().map(|backup| backup.manifest.version);
+            let has_newer_copy = |sector: &u32| {
+                self.salvage.newest_sectors.contains(*sector)
+                    || self
+                        .salvage
+                        .versions
+                        .get(sector)
+                        .zip(version)
+                        .is_some_and(|(&copy, backup)| copy >= backup)
+            };
+            let sectors = (fallback.sectors.iter())
+                .filter(|sector| self.undecided_records.contains_key(sector) && !has_newer_copy(sector));
             let Some(fallback) = fallback.restrict_to(&sectors.collect()) else { continue };
             let mut omitted_fulls = Vec::new();
             let result = self

@@ -162,17 +162,12 @@ impl BackupWriter {
     }
 }
 
-/// An increment may assert of any sector that it has no state. These are the ones that later full backups and a
-/// salvage ask about.
+/// An increment may assert of any sector that it has no state. These are the ones that later full backups ask about.
 fn create_increment_coverage(catalog: &mut Catalog) -> Coverage {
     let name = catalog.list_names().into_iter().rfind(|name| name.is_full);
     let full = name.and_then(|name| catalog.load_backup(name).ok());
     let digest = full.as_ref().map(|full| full.manifest_digest);
-    let mut absent_sectors = full.map(|full| full.manifest.list_unknown_sectors()).unwrap_or_default();
-    // The scan may not read these again, and a salvage would take their omission for an unchanged state.
-    if let Ok(chain) = catalog.load_chain() {
-        chain.list_increments().iter().for_each(|backup| absent_sectors |= &backup.manifest.lost_sectors);
-    }
+    let absent_sectors = full.map(|full| full.manifest.list_unknown_sectors()).unwrap_or_default();
     Coverage {
         absent_sectors,
         fallbacks: Vec::from_iter(name.map(|name| Fallback { name, digest, sectors: Default::default() })),

@@ -56,8 +56,13 @@ pub fn read_volume(volume: &Volume) -> State {
         let sector = volume.read(index).wait().unwrap();
         let content =
             sector.data().map_or(Content::Discarded, |data| Content::Written(data.try_into().unwrap()));
-        let record =
-            Record { sector: index as u32, version: sector.version(), content, is_unverified: false };
+        let record = Record {
+            sector: index as u32,
+            version: sector.version(),
+            content,
+            is_unverified: false,
+            may_be_outdated: false,
+        };
         (sector.state() != SectorState::Unwritten).then(|| (record.sector, encode_record(record)))
     };
     (0..volume.capacity()).filter_map(read_record).collect()

@@ -9,8 +9,13 @@ use ramvault_backup::{Backup, Content, Position, Record};
 
 use crate::support::*;
 
-const MISSING: Record<'_> =
-    Record { sector: 1, version: Version::UNWRITTEN, content: Content::Missing, is_unverified: false };
+const MISSING: Record<'_> = Record {
+    sector: 1,
+    version: Version::UNWRITTEN,
+    content: Content::Missing,
+    is_unverified: false,
+    may_be_outdated: false,
+};
 /// A lost home's sectors have no version.
 const LOST: Record<'_> = Record { content: Content::Lost, ..MISSING };
 

@@ -8,8 +8,13 @@ use ramvault_backup::{BackupError, BackupReader, Content, Identities, Position, 
 
 use crate::support::*;
 
-const UNVERIFIED_UNWRITTEN: Record<'_> =
-    Record { sector: 8, version: Version::UNWRITTEN, content: Content::Unwritten, is_unverified: true };
+const UNVERIFIED_UNWRITTEN: Record<'_> = Record {
+    sector: 8,
+    version: Version::UNWRITTEN,
+    content: Content::Unwritten,
+    is_unverified: true,
+    may_be_outdated: false,
+};
 
 /// Writes the chain that the fixture has.
 fn write_every_state(store: &Store) {

@@ -1,10 +1,13 @@
-//! A salvage adds a home's copy of a sector only if no backup can have a newer state.
+//! After a salvage, each sector has the newer of its home's copy and its backed-up state.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ramvault::{Version, Volume, block_on};
-use ramvault_backup::{Backup, BackupWriter, Content, Position, Record, export_backup, export_salvage};
+use ramvault_backup::{
+    Backup, BackupError, BackupWriter, Content, Position, Record, export_backup, export_salvage,
+};
 
 use crate::backup_loop::*;
 use crate::support::*;
@@ -115,4 +118,72 @@ fn a_salvage_has_the_age_of_the_backups_that_it_continues() {
     fs::remove_dir_all(store.get_root()).unwrap();
     write_salvage();
     assert_eq!(get_age(), Duration::MAX, "every backup was withheld");
+}
+
+#[test]
+fn a_salvage_hides_no_value_that_a_backup_has_beneath_an_open_write() {
+    let (cluster, volume, store) = start_volume();
+    let full = write_snapshot_backup(&volume, &store, Position::NewChain, &[]);
+    volume.write(1, b"older than its line").wait().unwrap();
+    let line = Record { version: volume.write(99, b"").wait().unwrap(), ..create_write(1, 1) };
+    write_snapshot_backup(&volume, &store, Position::IncrementOf(&full), &[create_missing(1), line]);
+
+    let volume = attach_volume(&cluster);
+    for _ in 0..2 {
+        export_salvage(block_on(volume.snapshot()).unwrap(), &store.key, &create_options(&store), drop)
+            .unwrap();
+        assert!(store.read_state().unwrap()[&1] == encode_record(line), "sector 1 has the home's older copy");
+    }
+}
+
+#[test]
+fn a_salvage_adds_newer_copies_beside_a_damaged_earlier_chain() {
+    let (cluster, volume, store) = start_volume();
+    let line = Record { version: volume.write(99, b"").wait().unwrap(), ..create_write(1, 1) };
+    let full = write_snapshot_backup(&volume, &store, Position::NewChain, &[line]);
+    volume.write(1, b"newer than its backup").wait().unwrap();
+    let records = [create_missing(1)];
+    let damaged = write_snapshot_backup(&volume, &store, Position::IncrementOf(&full), &records);
+    write_snapshot_backup(&volume, &store, Position::IncrementOf(&damaged), &records);
+    write_snapshot_backup(&volume, &store, Position::NewChain, &records);
+    fs::remove_dir_all(damaged.path).unwrap();
+
+    let volume = attach_volume(&cluster);
+    export_salvage(block_on(volume.snapshot()).unwrap(), &store.key, &create_options(&store), drop).unwrap();
+    let mut reader = store.open_reader(None).unwrap();
+    let result = read_state(&reader);
+    assert!(matches!(result, Err(BackupError::BrokenFallback { .. })), "the removed backup may be newer");
+    reader.allow_older_copies();
+    assert!(
+        read_state(&reader).unwrap()[&1] == read_volume(&volume)[&1],
+        "sector 1 lacks the home's newer copy"
+    );
+}
+
+#[test]
+fn a_salvage_needs_no_damaged_chain_that_is_older_than_its_copies() {
+    let (cluster, volume, store) = start_volume();
+    let damaged = write_snapshot_backup(&volume, &store, Position::NewChain, &[create_write(1, 1)]);
+    write_snapshot_backup(&volume, &store, Position::IncrementOf(&damaged), &[]);
+    volume.write(1, b"newer than the chain").wait().unwrap();
+    write_snapshot_backup(&volume, &store, Position::NewChain, &[create_missing(1)]);
+    fs::remove_dir_all(damaged.path).unwrap();
+
+    let volume = attach_volume(&cluster);
+    export_salvage(block_on(volume.snapshot()).unwrap(), &store.key, &create_options(&store), drop).unwrap();
+    assert!(store.read_state().unwrap()[&1] == read_volume(&volume)[&1]);
+}
+
+#[test]
+fn a_salvage_adds_newer_copies_of_lost_sectors_that_increments_of_format_1_did_not_read_again() {
+    check_salvage_after_outage(|volume, store, full| {
+        let mut parent = Arc::new(full);
+        let lost = [1, 2].map(|sector| Record { content: Content::Lost, ..create_missing(sector) });
+        for records in [&lost[..], &[]] {
+            let mut backup = write_snapshot_backup(volume, store, Position::IncrementOf(&parent), records);
+            backup.manifest.coverage = None;
+            fs::write(backup.path.join("manifest"), backup.manifest.encode(&store.key)).unwrap();
+            parent = Arc::clone(store.open_catalog().load_chain().unwrap().get_newest());
+        }
+    });
 }

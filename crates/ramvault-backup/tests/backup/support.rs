@@ -20,7 +20,7 @@ pub fn create_version(counter: u64) -> Version {
 }
 
 pub fn create_record(sector: u32, counter: u64, content: Content<'static>) -> Record<'static> {
-    Record { sector, version: create_version(counter), content, is_unverified: false }
+    Record { sector, version: create_version(counter), content, is_unverified: false, may_be_outdated: false }
 }
 
 /// The body depends on `counter`.

@@ -117,8 +117,13 @@ fn a_dry_run_refuses_a_future_time_and_a_damaged_earlier_backup() {
     let recipients = Recipients::load(&[store.get_path("identity.pub")]).unwrap();
     let writer =
         BackupWriter::new(&open_catalog(), Position::NewChain, (100, manifest.version), &key, &recipients);
-    let record =
-        Record { sector: 1, version: Version::UNWRITTEN, content: Content::Missing, is_unverified: false };
+    let record = Record {
+        sector: 1,
+        version: Version::UNWRITTEN,
+        content: Content::Missing,
+        is_unverified: false,
+        may_be_outdated: false,
+    };
     writer.write_backup([Ok(record)].into_iter()).unwrap();
     assert_refusal(
         run_test("--max-age-seconds=600"),
