@@ -161,28 +161,35 @@ fn an_attach_that_has_timed_out_does_not_fence_the_owner() {
 }
 
 #[test]
-fn a_fenced_signer_keeps_no_discarded_plaintext_for_a_home_that_it_cannot_reach() {
-    let mut cluster = start_volume_cluster();
-    let config = VolumeConfig { write_routing: WriteRouting::AlwaysDirect, ..VolumeConfig::default() };
-    let mut signer = Signer::attach_with_config(&mut cluster, config);
-    signer.update_counter(&mut cluster, 1);
-    cluster.isolate(&signer.get_writers()[..1]);
-    let body = Arc::new(SecretBytes::zeroed(signer.volume.get_layout().body_bytes()).into());
-    for body in [Some(Arc::clone(&body)), None] {
-        let write = signer.submit(Operation::Write(SectorWrite {
-            sector: SECTOR.into(),
-            body,
-            expected_version: None,
-        }));
-        assert_eq!(signer.wait_for_result(&mut cluster, write, Duration::from_millis(100)), None);
-    }
+fn a_fenced_signer_keeps_discarded_plaintext_only_while_a_seal_could_drop_the_discard() {
+    for is_acknowledged in [true, false] {
+        let mut cluster = start_volume_cluster();
+        let config = VolumeConfig { write_routing: WriteRouting::AlwaysDirect, ..VolumeConfig::default() };
+        let mut signer = Signer::attach_with_config(&mut cluster, config);
+        signer.update_counter(&mut cluster, 1);
+        let home_writer = signer.get_writers()[0];
+        let outage = (!is_acknowledged).then(|| cluster.isolate(&[home_writer]));
+        let body = Arc::new(SecretBytes::zeroed(signer.volume.get_layout().body_bytes()).into());
+        for body in [Some(Arc::clone(&body)), None] {
+            let write = SectorWrite { sector: SECTOR.into(), body, expected_version: None };
+            let write = signer.submit(Operation::Write(write));
+            let result = signer.wait_for_result(&mut cluster, write, Duration::from_millis(100));
+            assert_eq!(result.is_some(), is_acknowledged);
+        }
+        let outage = outage.unwrap_or_else(|| cluster.isolate(&[home_writer]));
 
-    Signer::attach(&mut cluster);
-    signer.submit(Operation::Read { sector: SECTOR.into() });
-    signer.run_until(&mut cluster, SETTLING_TIME, |_| false);
-    assert_eq!(signer.volume.get_status(), &VolumeStatus::Failed(VolumeError::Fenced { epoch: 2 }));
-    // The cluster's oracle and this test each hold one reference.
-    assert_eq!(Arc::strong_count(&body), 2);
+        Signer::attach(&mut cluster);
+        signer.submit(Operation::Read { sector: SECTOR.into() });
+        signer.run_until(&mut cluster, SETTLING_TIME, |_| false);
+        assert_eq!(signer.volume.get_status(), &VolumeStatus::Failed(VolumeError::Fenced { epoch: 2 }));
+        assert_eq!(signer.volume.get_only_copy_count(), u64::from(!is_acknowledged));
+        if !is_acknowledged {
+            cluster.remove_rule(outage);
+            signer.run_until(&mut cluster, SETTLING_TIME, |_| false);
+        }
+        // The cluster's oracle and this test each hold one reference.
+        assert_eq!(Arc::strong_count(&body), 2, "is_acknowledged {is_acknowledged}");
+    }
 }
 
 #[test]
