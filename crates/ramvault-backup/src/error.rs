@@ -27,7 +27,7 @@ pub enum BackupError {
     BrokenFallback { sector_count: u64, cause: Box<Self> },
     #[error(
         "this volume has backups in {directory}. Pass the same backup options as its other signers, or --no-backups. \
-         To turn them off for good, delete {}",
+         To turn them off for good, attach once with that option and delete {}",
         registry_path.display()
     )]
     BackupsRequired { directory: String, registry_path: PathBuf },
