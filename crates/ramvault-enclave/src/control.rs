@@ -128,7 +128,13 @@ pub enum MemberRequest {
     /// Asks these members for their role. The status shows their answers.
     SurveyPeers(SlotSet),
     /// Limits a joiner's open ranges for 3 s; at 0 it requests none. Answered with [`Response::Status`].
-    LimitRefill { range_count: u32 },
+    LimitRefill {
+        range_count: u32,
+        /// Whether the host derives `range_count` from [`EnclaveStatus::refill_samples`]. Otherwise the joiner's own
+        /// congestion window applies too.
+        #[serde(default)]
+        is_window: bool,
+    },
     /// Lets the member ask to join until 8 s after the status that had this [`EnclaveStatus::lease_challenge`].
     RenewJoinLease { challenge: Timestamp },
     /// The lowest release that the layout gives a slot of the array. The member then proposes no enclave of a lower
@@ -311,6 +317,10 @@ pub struct EnclaveStatus {
     /// The enclave's time, while the member needs [`MemberRequest::RenewJoinLease`] to join.
     #[serde(default)]
     pub lease_challenge: Option<Timestamp>,
+    /// The arrival time by `clock` and the latency of the ranges since the last status, under a
+    /// [`MemberRequest::LimitRefill`] that is a window. Releases up to 0.4.0 report none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refill_samples: Option<Vec<(Timestamp, Duration)>>,
 }
 
 impl EnclaveStatus {

@@ -143,8 +143,12 @@ impl LaneMember {
         match request {
             MemberRequest::Assign(_) => return Err(RequestError::AlreadyAssigned { array_id, slot }),
             MemberRequest::GetStatus => return Ok(self.get_status(now, endpoint)),
-            MemberRequest::LimitRefill { range_count } => {
-                member.limit_refill(now, range_count);
+            MemberRequest::LimitRefill { range_count, is_window } => {
+                if is_window {
+                    member.set_refill_window(now, range_count);
+                } else {
+                    member.limit_refill(now, range_count);
+                }
                 return Ok(self.get_status(now, endpoint));
             }
             MemberRequest::SetAddress { slot, address } => {
@@ -184,7 +188,8 @@ impl LaneMember {
     }
 
     /// The lane sets `wakeup_count`, and the control thread `memory_lock`, `table_address` and `is_port_blocked`.
-    fn get_status(&self, now: Timestamp, endpoint: EndpointMut<'_>) -> Response {
+    fn get_status(&mut self, now: Timestamp, endpoint: EndpointMut<'_>) -> Response {
+        let refill_samples = Some(self.service.get_member_mut().take_refill_samples());
         let (member, sessions) = (self.service.get_member(), EndpointSessions(endpoint));
         let is_owner_connected = self.service.is_owner_connected(&sessions);
         Response::Status(Box::new(EnclaveStatus {
@@ -212,6 +217,7 @@ impl LaneMember {
             can_test_successor: is_owner_connected,
             has_unreachable_successor: member.has_unreachable_successor(),
             lease_challenge: self.service.needs_join_lease().then_some(now),
+            refill_samples,
         }))
     }
 }

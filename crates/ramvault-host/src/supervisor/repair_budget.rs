@@ -1,25 +1,33 @@
 //! Decides which of a host's joiners refill, and which wait (`journal/repair-budget.md`).
 //!
-//! The budget counts open ranges, not bytes per second. So a refill takes whatever CPU time and bandwidth are
-//! free, and the work that can be queued ahead of a commit is bounded however many members have failed.
+//! The budget is one congestion window of open ranges. It belongs to the host, because all its joiners share its link
+//! and their sources, and because one array's refill may take only a few round trips (`journal/refill-window.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_enclave::control::EnclaveStatus;
-use ramvault_protocol::{Backoff, PrefillKind, PrefillStage, Role};
+use ramvault_protocol::message::MAX_FETCH_SECTORS;
+use ramvault_protocol::{Backoff, FlowLimits, FlowWindow, PrefillKind, PrefillStage, Role};
 
 use super::enclave::HostedMember;
 use super::table::SlotTable;
 use crate::{ArrayLayout, ArrayRole, SlotId};
 
-/// The ranges of 128 sectors that a host's joiners may have open together. Each moves about 0.6 MB.
-const OPEN_RANGE_COUNT: u32 = 24;
-/// The same for a host's only refill, if that array can lose `MIN_LONE_MARGIN` more members. No quorum then needs
-/// the slowest machine, and `OPEN_RANGE_COUNT` would fill a third of the links.
-const LONE_RANGE_COUNT: u32 = 96;
-const MIN_LONE_MARGIN: isize = 2;
+/// In ranges of 128 sectors. An open one takes about 0.8 MB of buffers, which the voters of its array divide.
+const WINDOW_LIMITS: FlowLimits = FlowLimits {
+    min_size: 4,
+    initial_size: 8,
+    // 0.6 GB/s at a round trip of 20 ms.
+    max_size: 512,
+    // Half of a decoder's first timeout.
+    max_queue_delay: Duration::from_millis(50),
+};
+/// The smallest budget beside a joiner of release 0.4.0 or earlier, which reports no samples and has its own window.
+const UNSAMPLED_RANGE_COUNT: usize = 24;
+/// The limit of a stalled joiner, which is not charged to the budget.
+const STALLED_RANGE_COUNT: u32 = 2;
 /// How soon the host notices the end of a refill.
 pub(super) const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
 /// Each status renews the joiner's limit, which expires after 3 s.
@@ -35,8 +43,9 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(16);
 /// How many arrays a host repairs at a time.
 #[derive(Clone, Copy)]
 pub(super) struct RepairPolicy {
-    /// They divide `OPEN_RANGE_COUNT`. The further ones cover the first one's start and end.
-    pub max_array_count: usize,
+    /// The arrays that divide the window, so that several threads of each voter decode. More refill if these
+    /// have fewer ranges left.
+    pub parallel_array_count: usize,
     /// Further homes join at this interval. They cannot wait for their refill, because a dead member blocks erasure,
     /// and only a joiner tells the budget how urgent its array is.
     pub array_interval: Duration,
@@ -44,9 +53,9 @@ pub(super) struct RepairPolicy {
 
 impl RepairPolicy {
     /// Each join starts a process, and costs every voter a handshake. More arrays would wake more processes.
-    pub const DEDICATED: Self = Self { max_array_count: 2, array_interval: Duration::from_millis(100) };
+    pub const DEDICATED: Self = Self { parallel_array_count: 2, array_interval: Duration::from_millis(100) };
     /// A join costs only a seal, and all refills use the same threads (`journal/shared-enclave-supervision.md`).
-    pub const SHARED: Self = Self { max_array_count: 4, array_interval: Duration::from_millis(10) };
+    pub const SHARED: Self = Self { parallel_array_count: 4, array_interval: Duration::from_millis(10) };
 }
 
 /// Hosts that refill the same arrays share their ranges. The standbys of a dead machine refill different ones, and
@@ -64,14 +73,17 @@ impl RepairShare {
         if self.own_array_count == 0 { 1.0 } else { self.own_array_count as f64 / self.array_count as f64 }
     }
 
-    /// Returns a joiner's limit while this host refills `array_count` arrays at a time. The cache array's is not
-    /// reduced, because every commit needs all its voters meanwhile.
-    fn get_range_limit(self, role: ArrayRole, array_count: usize, margin: isize) -> u32 {
-        let is_lone = array_count == 1 && margin >= MIN_LONE_MARGIN && role == ArrayRole::Home;
-        let range_count = if is_lone { LONE_RANGE_COUNT } else { OPEN_RANGE_COUNT / array_count as u32 };
-        let fraction = if role == ArrayRole::Home { self.get_fraction() } else { 1.0 };
-        (f64::from(range_count) * fraction).ceil() as u32
+    /// Returns how much of the window one range takes. The cache array's part is not reduced, because every commit
+    /// needs all its voters meanwhile.
+    fn get_range_cost(self, role: ArrayRole) -> f64 {
+        if role == ArrayRole::Home { 1.0 / self.get_fraction() } else { 1.0 }
     }
+}
+
+/// The arrival of one range.
+pub(super) struct RefillSample {
+    pub time: Instant,
+    pub latency: Duration,
 }
 
 /// A member that is not known to vote.
@@ -82,17 +94,27 @@ pub(super) struct Joiner {
     pub progress: RefillProgress,
 }
 
+impl Joiner {
+    /// Returns the length of its ranges in units of 128 sectors, rounded up.
+    fn get_range_scale(&self) -> u32 {
+        let range_length = self.array.genesis.sector_count / self.progress.total_range_count.max(1);
+        range_length.div_ceil(MAX_FETCH_SECTORS as u32).max(1)
+    }
+}
+
 /// What the budget needs of a member's last status.
 #[derive(Clone, Copy, Default)]
 pub(super) struct RefillProgress {
     range_count: u32,
+    total_range_count: u32,
+    reports_samples: bool,
     /// Present while the joiner is in the record and lacks ranges.
     voter_count: Option<usize>,
 }
 
 impl RefillProgress {
     /// Returns `None` for a voter.
-    pub fn from_status(EnclaveStatus { member, peers, .. }: &EnclaveStatus) -> Option<Self> {
+    pub fn from_status(EnclaveStatus { member, peers, refill_samples, .. }: &EnclaveStatus) -> Option<Self> {
         // A successor waits for its share before it asks its sources, and a standby for the member's silence.
         let may_fill = member.prefill.is_some_and(|prefill| {
             prefill.kind == PrefillKind::Successor || prefill.stage > PrefillStage::Waiting
@@ -101,6 +123,8 @@ impl RefillProgress {
             (member.role == Role::Refilling || may_fill) && member.refilled_range_count < member.range_count;
         (member.role != Role::Voter).then(|| Self {
             range_count: member.refilled_range_count,
+            total_range_count: member.range_count,
+            reports_samples: refill_samples.is_some(),
             voter_count: needs_ranges.then(|| member.likely_voters.intersection(peers.connected).len()),
         })
     }
@@ -114,26 +138,51 @@ struct WaitingJoiner {
     is_home: bool,
     /// The time for which it has had a limit above 0 and received no range.
     idle_time: Duration,
+    /// The most ranges that it can keep open until its next status.
+    demand: u32,
+    /// See [`RepairShare::get_range_cost`].
+    range_cost: f64,
 }
 
-/// Returns the joiners that may refill: those of the first `array_count` arrays that make progress, and the
+/// Returns the limits of the joiners that may refill: the most urgent ones until `window_size` is used, and the
 /// stalled ones before them. One joiner per array is enough, because its decoders serve the others too.
-fn select_joiners(mut candidates: Vec<WaitingJoiner>, array_count: usize) -> BTreeSet<SlotId> {
+fn divide_window(
+    mut candidates: Vec<WaitingJoiner>,
+    window_size: usize,
+    parallel_array_count: usize,
+) -> BTreeMap<SlotId, u32> {
     candidates.sort_by_key(|candidate| (candidate.margin, candidate.is_home, candidate.id));
-    let (mut selected, mut served_arrays) = (BTreeSet::new(), BTreeSet::new());
+    let (mut served_arrays, mut queue, mut advancing) = (BTreeSet::new(), Vec::new(), Vec::new());
     let (backoff, mut stall_count) = (Backoff::new(STALL_TIMEOUT, MAX_STALL_TIMEOUT), 0);
     for candidate in candidates {
-        if served_arrays.len() < array_count && !served_arrays.contains(&candidate.id.array) {
-            selected.insert(candidate.id);
-            if candidate.idle_time < backoff.get_delay(stall_count) {
+        if !served_arrays.contains(&candidate.id.array) {
+            let is_stalled = candidate.idle_time >= backoff.get_delay(stall_count);
+            // With a negative margin, the lack of sources explains the stall.
+            stall_count += u32::from(is_stalled && candidate.margin >= 0);
+            if !is_stalled {
                 served_arrays.insert(candidate.id.array);
-            } else if candidate.margin >= 0 {
-                // With a negative margin, the lack of sources explains the stall.
-                stall_count += 1;
+                advancing.push((candidate.margin.max(0), candidate.is_home));
             }
+            queue.push((candidate, is_stalled));
         }
     }
-    selected
+    // An array that is more urgent than all others gets half, so that a slow one cannot stop them.
+    let urgent_count = advancing.iter().filter(|urgency| Some(*urgency) == advancing.first()).count();
+    let array_count = urgent_count.max(2).min(parallel_array_count).min(advancing.len()).max(1);
+    let (share, mut free_size) = (window_size as f64 / array_count as f64, window_size as f64);
+    let mut limits = BTreeMap::new();
+    for (WaitingJoiner { id, demand, range_cost, .. }, is_stalled) in queue {
+        if free_size < 1.0 {
+            break;
+        } else if is_stalled {
+            limits.insert(id, STALLED_RANGE_COUNT);
+        } else {
+            let range_limit = (share.min(free_size) / range_cost).ceil() as u32;
+            free_size -= f64::from(range_limit.min(demand).max(1)) * range_cost;
+            limits.insert(id, range_limit);
+        }
+    }
+    limits
 }
 
 /// A joiner that has not changed for `idle_time` changes ever more rarely. `is_deferred` tells that it waits for other
@@ -147,44 +196,92 @@ struct Grant {
     member: HostedMember,
     range_limit: u32,
     range_count: u32,
+    /// How much of the window one of its samples stands for.
+    sample_size: usize,
     /// When the joiner appeared, got a limit above 0, or last received a range under such a limit.
     progress_time: Instant,
     status_time: Instant,
 }
 
-#[derive(Default)]
 pub(super) struct RepairBudget {
     grants: BTreeMap<SlotId, Grant>,
+    window: FlowWindow,
+    /// The origin of the window's timestamps.
+    start_time: Instant,
 }
 
 impl RepairBudget {
+    pub fn new(now: Instant) -> Self {
+        Self { grants: BTreeMap::new(), window: FlowWindow::new(WINDOW_LIMITS), start_time: now }
+    }
+
+    /// Takes the samples of the joiners, also of those that have finished since the last call.
+    fn update_window(&mut self, now: Instant) {
+        if self.grants.is_empty() {
+            // The next failure may have other sources.
+            *self = Self::new(now);
+        }
+        let samples = self.grants.values().flat_map(|grant| {
+            grant.member.take_refill_samples().into_iter().map(|sample| (sample, grant.sample_size))
+        });
+        let mut samples = Vec::from_iter(samples);
+        samples.sort_by_key(|(sample, _)| sample.time);
+        let timestamp = now - self.start_time;
+        for (RefillSample { time, latency }, size) in samples {
+            let delivery_time = time.min(now).saturating_duration_since(self.start_time);
+            self.window.record_past_delivery(timestamp, delivery_time, latency, size);
+        }
+        let active_grants = self.grants.values().filter(|grant| grant.range_limit > 0);
+        if active_grants
+            .map(|grant| grant.progress_time)
+            .max()
+            .is_some_and(|time| now - time >= STALL_TIMEOUT)
+        {
+            self.window.record_timeout(timestamp);
+        }
+    }
+
     /// Sends the joiners their limits, and returns when to call again, or `None` if there is no joiner.
     pub fn update_limits(&mut self, table: &SlotTable, now: Instant) -> Option<Instant> {
+        self.update_window(now);
         let joiners: BTreeMap<_, _> = table.iter_joiners().map(|joiner| (joiner.id, joiner)).collect();
         self.grants.retain(|id, grant| joiners.get(id).is_some_and(|joiner| joiner.member == grant.member));
-        let candidates = joiners.iter().filter_map(|(&id, Joiner { member, array, progress, .. })| {
-            let grant = self.grants.entry(id).or_insert(Grant {
-                member: member.clone(),
-                range_limit: 0,
-                range_count: 0,
-                progress_time: now,
-                status_time: now,
+        let candidates =
+            joiners.iter().filter_map(|(&id, joiner @ Joiner { member, array, progress, .. })| {
+                let grant = self.grants.entry(id).or_insert(Grant {
+                    member: member.clone(),
+                    range_limit: 0,
+                    range_count: 0,
+                    sample_size: 1,
+                    progress_time: now,
+                    status_time: now,
+                });
+                let is_active = grant.range_limit > 0;
+                let earlier_count = std::mem::replace(&mut grant.range_count, progress.range_count);
+                let received_count =
+                    if is_active { progress.range_count.saturating_sub(earlier_count) } else { 0 };
+                if received_count > 0 {
+                    grant.progress_time = now;
+                }
+                let (range_scale, range_cost) =
+                    (joiner.get_range_scale(), table.repair_share.get_range_cost(array.role));
+                grant.sample_size = (f64::from(range_scale) * range_cost).round() as usize;
+                // The status is one interval old, in which as many ranges have probably arrived again.
+                let remaining_count =
+                    progress.total_range_count.saturating_sub(progress.range_count + received_count);
+                let geometry = array.genesis.geometry;
+                let down_count = geometry.slot_count().saturating_sub(progress.voter_count?);
+                Some(WaitingJoiner {
+                    id,
+                    margin: geometry.loss_tolerance() as isize - down_count as isize,
+                    is_home: array.role == ArrayRole::Home,
+                    idle_time: if is_active { now - grant.progress_time } else { Duration::ZERO },
+                    demand: remaining_count
+                        .saturating_mul(range_scale)
+                        .min(array.member_config.refill_window),
+                    range_cost,
+                })
             });
-            let is_active = grant.range_limit > 0;
-            if std::mem::replace(&mut grant.range_count, progress.range_count) < progress.range_count
-                && is_active
-            {
-                grant.progress_time = now;
-            }
-            let geometry = array.genesis.geometry;
-            let down_count = geometry.slot_count().saturating_sub(progress.voter_count?);
-            Some(WaitingJoiner {
-                id,
-                margin: geometry.loss_tolerance() as isize - down_count as isize,
-                is_home: array.role == ArrayRole::Home,
-                idle_time: if is_active { now - grant.progress_time } else { Duration::ZERO },
-            })
-        });
         let mut candidates: Vec<_> = candidates.collect();
         // The joiners of an array report at different times.
         let mut margins = BTreeMap::new();
@@ -194,12 +291,11 @@ impl RepairBudget {
         }
         candidates.iter_mut().for_each(|candidate| candidate.margin = margins[&candidate.id.array]);
 
-        let array_count = margins.len().clamp(1, table.get_repair_policy().max_array_count);
-        let selected = select_joiners(candidates, array_count);
+        let has_samples = candidates.iter().all(|candidate| joiners[&candidate.id].progress.reports_samples);
+        let window_size = self.window.get_size().max(if has_samples { 0 } else { UNSAMPLED_RANGE_COUNT });
+        let limits = divide_window(candidates, window_size, table.get_repair_policy().parallel_array_count);
         for (id, grant) in &mut self.grants {
-            let (role, margin) = (joiners[id].array.role, margins.get(&id.array).copied().unwrap_or(0));
-            let open_range_count = table.repair_share.get_range_limit(role, array_count, margin);
-            let range_limit = if selected.contains(id) { open_range_count } else { 0 };
+            let range_limit = limits.get(id).copied().unwrap_or(0);
             if grant.range_limit == 0 && range_limit > 0 {
                 grant.progress_time = now;
             }
@@ -216,82 +312,4 @@ impl RepairBudget {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const CACHE: usize = 64;
-
-    /// Takes `(array, slot, margin, is_stalled)` for each joiner.
-    fn select(joiners: &[(usize, u8, isize, bool)]) -> Vec<(usize, u8)> {
-        let candidates = joiners.iter().map(|&(array, slot, margin, is_stalled)| WaitingJoiner {
-            id: SlotId { array, slot },
-            margin,
-            is_home: array != CACHE,
-            idle_time: if is_stalled { STALL_TIMEOUT } else { Duration::ZERO },
-        });
-        select_joiners(candidates.collect(), 2).into_iter().map(|id| (id.array, id.slot)).collect()
-    }
-
-    #[test]
-    fn the_least_redundancy_goes_first_and_the_cache_array_wins_a_tie() {
-        let joiners = [(0, 0, 2, false), (1, 0, 1, false), (9, 0, 0, false), (CACHE, 0, 1, false)];
-        assert_eq!(select(&joiners), [(9, 0), (CACHE, 0)]);
-        assert_eq!(select(&[(0, 0, 0, false), (1, 0, 0, false), (CACHE, 0, 2, false)]), [(0, 0), (1, 0)]);
-    }
-
-    #[test]
-    fn a_home_gets_the_hosts_part_of_the_budget_and_never_nothing() {
-        for (own_array_count, expected) in [(0, 12), (65, 12), (20, 4), (1, 1)] {
-            let share = RepairShare { own_array_count, array_count: 65 };
-            let limits = [ArrayRole::Cache, ArrayRole::Home].map(|role| share.get_range_limit(role, 2, 2));
-            assert_eq!(limits, [12, expected]);
-        }
-    }
-
-    #[test]
-    fn a_lone_home_gets_more_ranges_only_with_a_margin() {
-        let get_limit = |margin| RepairShare::default().get_range_limit(ArrayRole::Home, 1, margin);
-        assert_eq!([0, 1, 2].map(get_limit), [24, 24, 96]);
-    }
-
-    /// Open bug: the budget ignores the round trip, and each range takes two of them.
-    #[test]
-    #[should_panic(expected = "the budget limits the refill")]
-    fn the_budget_of_a_shared_enclave_permits_100_mb_per_second_at_a_round_trip_of_20_ms() {
-        const ROUND_TRIP_SECONDS: f64 = 0.02;
-        let array_count = RepairPolicy::SHARED.max_array_count;
-        let range_count =
-            array_count * RepairShare::default().get_range_limit(ArrayRole::Home, array_count, 2) as usize;
-        let cell_bytes = ramvault_protocol::CellLayout::get_cell_bytes(ramvault::Geometry::STANDARD);
-        let open_bytes = range_count * ramvault_protocol::message::MAX_FETCH_SECTORS * cell_bytes;
-        let megabytes_per_second = open_bytes as f64 / (2.0 * ROUND_TRIP_SECONDS) / 1e6;
-        assert!(
-            megabytes_per_second >= 100.0,
-            "the budget limits the refill to {megabytes_per_second:.0} MB/s"
-        );
-    }
-
-    #[test]
-    fn one_joiner_requests_the_ranges_of_its_array() {
-        let joiners = [(0, 4, 0, false), (0, 5, 0, false), (1, 4, 0, false), (2, 4, 0, false)];
-        assert_eq!(select(&joiners), [(0, 4), (1, 4)]);
-    }
-
-    #[test]
-    fn the_stall_timeout_doubles_with_each_stalled_joiner() {
-        let count_selected = |idle_seconds| {
-            let idle_time = Duration::from_secs(idle_seconds);
-            let create_candidate =
-                |array| WaitingJoiner { id: SlotId { array, slot: 0 }, margin: 1, is_home: true, idle_time };
-            select_joiners((0..32).map(create_candidate).collect(), 2).len()
-        };
-        assert_eq!([0, 1, 2, 4, 8, 16].map(count_selected), [2, 3, 4, 5, 6, 32]);
-    }
-
-    #[test]
-    fn a_stalled_joiner_makes_no_other_wait() {
-        let joiners =
-            [(0, 4, -1, true), (1, 4, 0, true), (1, 5, 0, false), (2, 4, 0, false), (3, 4, 0, false)];
-        assert_eq!(select(&joiners), [(0, 4), (1, 4), (1, 5), (2, 4)]);
-    }
-}
+mod tests;

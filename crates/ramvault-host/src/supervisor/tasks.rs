@@ -87,7 +87,7 @@ impl Shared {
     }
 
     pub fn run_repair_budget(&self) {
-        let (mut budget, mut table) = (RepairBudget::default(), self.table.lock());
+        let (mut budget, mut table) = (RepairBudget::new(Instant::now()), self.table.lock());
         while !self.is_stopping.load(Ordering::Relaxed) {
             let now = Instant::now();
             let deadline = budget.update_limits(&table, now).unwrap_or(now + UPDATE_INTERVAL);

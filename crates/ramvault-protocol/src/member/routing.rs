@@ -197,7 +197,7 @@ impl Member {
                 self.handle_catch_up_reply(request_id, reply);
             }
             Body::RefillReply { range, shards, .. } => self.handle_refill_reply(from, range, &shards),
-            Body::RefillPending { range } => self.handle_refill_pending(range),
+            Body::RefillPending { range } => self.handle_refill_pending(from, range),
             body => return Some(body),
         }
         None

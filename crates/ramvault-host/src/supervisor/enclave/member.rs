@@ -16,12 +16,14 @@ use super::connection::RequestKind;
 use super::{Enclave, Proof, State};
 use crate::SlotId;
 use crate::supervisor::leave_rule::create_cancellation;
-use crate::supervisor::repair_budget::RefillProgress;
+use crate::supervisor::repair_budget::{RefillProgress, RefillSample};
 
 /// Covers the time from a request to leave to the member's end.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
 /// A changed limit must be able to follow an unanswered renewal.
 const MAX_PENDING_LIMITS: usize = 4;
+/// The most samples that wait for the repair budget's next decision.
+const MAX_REFILL_SAMPLES: usize = 512;
 
 /// Names a member within its enclave, also before its key is known.
 pub(super) type MemberIndex = u64;
@@ -48,6 +50,7 @@ pub(super) struct MemberState {
     pub is_clone: bool,
     /// The last `LimitRefill`.
     refill_limit: Option<u32>,
+    refill_samples: Vec<RefillSample>,
     /// The lowest challenge that gets the next `RenewJoinLease`.
     pub lease_renewal_time: Timestamp,
     pub leave_request: Option<MemberRequest>,
@@ -71,6 +74,15 @@ impl MemberState {
 
     pub fn new_adopted(id: Option<SlotId>, array_id: Option<ArrayId>, slot: u8) -> Self {
         Self { array_id, is_assignment_sent: true, is_adopted: true, ..Self::new(id, slot) }
+    }
+
+    /// Keeps the samples of `status`, which has arrived at `now`, because the next status lacks them.
+    pub fn move_refill_samples(&mut self, now: Instant, status: &mut EnclaveStatus) {
+        let samples = status.refill_samples.as_mut().map(std::mem::take).unwrap_or_default();
+        let samples = samples.into_iter().filter_map(|(time, latency)| {
+            Some(RefillSample { time: now.checked_sub(status.clock.saturating_sub(time))?, latency })
+        });
+        self.refill_samples.extend(samples.take(MAX_REFILL_SAMPLES - self.refill_samples.len()));
     }
 }
 
@@ -331,6 +343,10 @@ impl HostedMember {
         progress.filter(|_| !member.is_initial_member)
     }
 
+    pub(in crate::supervisor) fn take_refill_samples(&self) -> Vec<RefillSample> {
+        std::mem::take(&mut self.lock_state().refill_samples)
+    }
+
     /// Returns `None` without a status, and once the member has every range.
     pub(in crate::supervisor) fn get_fill_progress(&self) -> Option<FillProgress> {
         let member = self.lock_state();
@@ -349,7 +365,7 @@ impl HostedMember {
                 &mut state,
                 self.index,
                 kind,
-                MemberRequest::LimitRefill { range_count },
+                MemberRequest::LimitRefill { range_count, is_window: true },
             );
         }
     }

@@ -149,10 +149,12 @@ impl Enclave {
         }
     }
 
-    fn handle_status(&self, state: &mut State, index: MemberIndex, status: Box<EnclaveStatus>) {
+    fn handle_status(&self, state: &mut State, index: MemberIndex, mut status: Box<EnclaveStatus>) {
         let Some(member) = state.members.get_mut(&index) else { return };
         (member.key, member.array_id) = (Some(status.key), Some(status.array_id));
-        member.status = Some((Instant::now(), status));
+        let now = Instant::now();
+        member.move_refill_samples(now, &mut status);
+        member.status = Some((now, status));
         if let Some(request) = member.leave_request.take() {
             self.send_member_request(state, index, RequestKind::Other, request);
         }

@@ -45,8 +45,8 @@ impl StartOrder {
         })?;
         if is_home && is_new_array(id) {
             let is_early = self.next_array_time.is_some_and(|time| now < time);
-            let unpaced_count =
-                ((UNPACED_FACTOR * policy.max_array_count) as f64 * share.get_fraction()).ceil() as usize;
+            let unpaced_count = ((UNPACED_FACTOR * policy.parallel_array_count) as f64 * share.get_fraction())
+                .ceil() as usize;
             if is_early && joining_arrays.len() >= unpaced_count {
                 return None;
             }

@@ -22,6 +22,9 @@ const FINAL_ATTEMPT: u32 = 3;
 /// A gather without a quorum is dropped after this many timeouts. Whoever needs it asks again.
 const MAX_ATTEMPTS: u32 = 6;
 
+/// The shortest timeout of a gather, in units of `retry_timeout`.
+pub(super) const FETCH_TIMEOUT_FACTOR: u32 = 5;
+
 /// Limits the effect on later timeouts of replies that an outage has delayed.
 const MAX_FETCH_LATENCY: Duration = Duration::from_millis(500);
 
@@ -112,7 +115,10 @@ impl Member {
     /// Allows for a few large replies queued on a slow link, and for more once replies are that slow:
     /// a reply that is only queued must not be requested again.
     pub(in crate::member) fn get_fetch_timeout(&self, attempt_count: u32) -> Duration {
-        compute_backoff((self.config.retry_timeout * 5).max(self.recovery.fetch_latency * 2), attempt_count)
+        compute_backoff(
+            (self.config.retry_timeout * FETCH_TIMEOUT_FACTOR).max(self.recovery.fetch_latency * 2),
+            attempt_count,
+        )
     }
 
     pub(super) fn has_gather(&self, purpose: Purpose) -> bool {
@@ -231,7 +237,7 @@ impl Member {
             task.gather.asked = task.gather.get_answered_slots();
             if task.attempt_count <= MAX_ATTEMPTS {
                 if let Purpose::Refill { range } = task.purpose {
-                    self.send_refill_pending(range, task.gather.request.position);
+                    self.send_refill_pending(range, task.gather.request.position, None);
                     task.gather.asked = task.gather.asked.union(awaited);
                     task.tracker = RequestTracker::new(task.gather.request.request_id, awaited);
                     self.send_loss_probe(awaited, task.gather.request.request_id);
@@ -268,7 +274,7 @@ impl Member {
         let age = self.now.saturating_sub(task.start_time);
         task.deadline = self.now + age.min(self.get_fetch_timeout(MAX_ATTEMPTS)).max(Duration::from_nanos(1));
         if let Purpose::Refill { range } = task.purpose {
-            self.send_refill_pending(range, task.gather.request.position);
+            self.send_refill_pending(range, task.gather.request.position, None);
         }
         self.ask_remaining_sources(&mut task);
         self.recovery.gathers.push(task);

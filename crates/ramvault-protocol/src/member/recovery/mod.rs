@@ -10,7 +10,6 @@ mod prefill;
 mod refill;
 mod refill_check;
 mod refill_decoder;
-mod refill_window;
 mod repair;
 mod retained_table;
 mod scrub;

@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::fetch::{GatherTask, MAX_RETRY_DELAY, Purpose};
-use super::refill_window::RefillWindow;
+use super::fetch::{FETCH_TIMEOUT_FACTOR, GatherTask, MAX_RETRY_DELAY, Purpose};
 use crate::backoff::find_earliest;
 use crate::member::membership::Targets;
 use crate::member::storage::Origin;
 use crate::member::{Member, RefillMode, Role};
 use crate::message::Body;
 use crate::request_tracker::RequestTracker;
-use crate::{Backoff, Cap, Content, Lease, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::{
+    Backoff, Cap, Content, FlowLimits, FlowWindow, Lease, SectorShards, ShardBatch, Slot, SlotSet, Timestamp,
+    Version,
+};
 
 /// After this many attempts at a range, a joiner no longer trusts its guess of who votes.
 const MAX_VOTER_ATTEMPTS: u32 = 2;
@@ -25,11 +27,23 @@ const PENDING_LIFETIME: Duration = Duration::from_secs(5);
 /// The longest that a joiner waits for a decoder that answers nothing, whose reply may be queued.
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// The smallest window of a joiner, and the ranges that it repeats under any lower limit of its host.
+const MIN_WINDOW: usize = 2;
+
+/// Keeps the replies in flight within the transport's queues, whatever the host configures.
+const MAX_WINDOW: u32 = 256;
+
+/// The most samples that wait for the host's next request for the status.
+const MAX_HOST_SAMPLES: usize = 256;
+
 /// The share of the host's repair budget that this joiner has.
-#[derive(Clone, Copy)]
 pub(super) struct HostLimit {
     range_count: usize,
     lease: Lease,
+    /// Whether the host derives `range_count` from `samples`, so that it replaces the joiner's own window.
+    is_window: bool,
+    /// The arrival time and the latency of each range.
+    samples: Vec<(Timestamp, Duration)>,
 }
 
 struct OpenRange {
@@ -46,6 +60,8 @@ struct OpenRange {
     tracker: RequestTracker,
     /// The decoders in a row that have answered nothing.
     silence_count: u32,
+    /// Whether another joiner's request started the decode. The time to the reply is then less than the path's latency.
+    is_shared: bool,
 }
 
 impl OpenRange {
@@ -60,6 +76,7 @@ impl OpenRange {
             pending_lease: Lease::default(),
             tracker: RequestTracker::default(),
             silence_count: 0,
+            is_shared: false,
         }
     }
 }
@@ -71,8 +88,11 @@ pub(super) struct Refill {
     done_count: u32,
     /// Every lower range is done or open.
     next_range: u32,
+    /// Those from `next_range` on are on their way at another joiner's request, and count toward the window too.
     open_ranges: BTreeMap<u32, OpenRange>,
-    window: RefillWindow,
+    /// Applies while the host has no window for all its joiners.
+    window: FlowWindow,
+    max_window: usize,
     /// The decaying maximum of the time that a range took.
     latency: Option<Duration>,
     /// The highest version that was left to the log.
@@ -86,14 +106,24 @@ impl Refill {
         self.done_count
     }
 
-    /// Returns when the window, `host_limit` and `max_refill_rate` allow the next range, if one remains.
-    fn find_next_range_time(&self, host_limit: Option<HostLimit>) -> Option<Timestamp> {
-        let has_next = (self.next_range as usize) < self.is_done.len();
-        let is_deferred = Cap::RefillWindow.mark_if(has_next && self.open_ranges.len() >= self.window.size());
-        let reached_limit = host_limit.filter(|limit| self.open_ranges.len() >= limit.range_count);
-        let earliest_time = reached_limit.map_or(self.started, |limit| limit.lease.expiry_time());
-        (has_next && !is_deferred)
-            .then(|| earliest_time.max(self.started + self.range_interval * self.next_range))
+    /// Returns how many ranges may be open.
+    fn get_range_limit(&self, host_limit: Option<&HostLimit>) -> usize {
+        match host_limit {
+            Some(limit) if limit.is_window => limit.range_count.min(self.max_window),
+            Some(limit) => limit.range_count.min(self.window.get_size()),
+            None => self.window.get_size(),
+        }
+    }
+
+    /// Returns when the range limit and `max_refill_rate` may allow the next range, if one remains.
+    fn find_next_range_time(&self, host_limit: Option<&HostLimit>) -> Option<Timestamp> {
+        if self.next_range as usize >= self.is_done.len() {
+            None
+        } else if Cap::RefillWindow.mark_if(self.open_ranges.len() >= self.get_range_limit(host_limit)) {
+            host_limit.map(|limit| limit.lease.expiry_time())
+        } else {
+            Some(self.started + self.range_interval * self.next_range)
+        }
     }
 }
 
@@ -101,11 +131,31 @@ impl Member {
     /// For the next 3 s, lets a refill open a range only while fewer than `range_count` of 128 sectors are open.
     /// At 0 the joiner still stores the ranges that other joiners request.
     pub fn limit_refill(&mut self, now: Timestamp, range_count: u32) {
+        self.set_host_limit(now, range_count, false);
+    }
+
+    /// Like [`Self::limit_refill`], for a host that controls congestion with [`Self::take_refill_samples`]. The
+    /// joiner then uses all of `range_count` at once.
+    pub fn set_refill_window(&mut self, now: Timestamp, range_count: u32) {
+        self.set_host_limit(now, range_count, true);
+    }
+
+    /// Returns the arrival time and the latency of the ranges that this joiner has requested first, since the last call.
+    pub fn take_refill_samples(&mut self) -> Vec<(Timestamp, Duration)> {
+        let host_limit = self.recovery.host_refill_limit.as_mut();
+        host_limit.map(|limit| std::mem::take(&mut limit.samples)).unwrap_or_default()
+    }
+
+    fn get_host_limit(&self) -> Option<&HostLimit> {
+        self.recovery.host_refill_limit.as_ref().filter(|limit| limit.lease.is_valid(self.now))
+    }
+
+    fn set_host_limit(&mut self, now: Timestamp, range_count: u32, is_window: bool) {
         self.now = now;
         let range_count = self.refill_ranges.scale_limit(range_count) as usize;
         let is_resumed = self.is_refill_paused() && range_count > 0;
-        self.recovery.host_refill_limit =
-            Some(HostLimit { range_count, lease: Lease::new(now, HOST_LIMIT_LIFETIME) });
+        let (lease, samples) = (Lease::new(now, HOST_LIMIT_LIFETIME), self.take_refill_samples());
+        self.recovery.host_refill_limit = Some(HostLimit { range_count, lease, is_window, samples });
         if let Some(prefill) = self.recovery.prefill.as_mut().filter(|_| is_resumed) {
             prefill.request_now(now);
         }
@@ -120,9 +170,7 @@ impl Member {
     }
 
     pub(super) fn is_refill_paused(&self) -> bool {
-        self.recovery
-            .host_refill_limit
-            .is_some_and(|limit| limit.range_count == 0 && limit.lease.is_valid(self.now))
+        self.get_host_limit().is_some_and(|limit| limit.range_count == 0)
     }
 
     pub(in crate::member) fn start_refill(&mut self, base: Version) {
@@ -130,7 +178,8 @@ impl Member {
         let min_duration = self.config.max_refill_rate.map_or(Duration::ZERO, |rate| {
             Duration::from_secs(self.ranges.sector_count().into()) / rate.get()
         });
-        let max_window = self.refill_ranges.scale_limit(self.config.refill_window);
+        let max_window =
+            self.refill_ranges.scale_limit(self.config.refill_window).clamp(1, MAX_WINDOW) as usize;
         self.membership.hints_mut().record_refill_start(self.slot);
         self.recovery.refill = Some(Refill {
             base,
@@ -138,7 +187,13 @@ impl Member {
             done_count: 0,
             next_range: 0,
             open_ranges: BTreeMap::new(),
-            window: RefillWindow::new(max_window, self.config.retry_timeout * 5 / 2, self.now),
+            window: FlowWindow::new(FlowLimits {
+                min_size: MIN_WINDOW.min(max_window),
+                initial_size: MIN_WINDOW,
+                max_size: max_window,
+                max_queue_delay: self.config.retry_timeout * 5 / 2,
+            }),
+            max_window,
             latency: None,
             skipped: Version(0),
             started: self.now,
@@ -155,33 +210,33 @@ impl Member {
 
     pub(super) fn get_refill_deadline(&self) -> Option<Timestamp> {
         let refill = self.recovery.refill.as_ref()?;
-        let retry_time = refill
-            .open_ranges
-            .values()
-            .take(refill.window.size())
-            .map(|open_range| open_range.deadline)
-            .min();
-        find_earliest([retry_time, refill.find_next_range_time(self.recovery.host_refill_limit)])
+        let retry_count = refill.get_range_limit(self.get_host_limit()).max(MIN_WINDOW);
+        let retry_time =
+            refill.open_ranges.values().take(retry_count).map(|open_range| open_range.deadline).min();
+        find_earliest([retry_time, refill.find_next_range_time(self.get_host_limit())])
     }
 
     pub(super) fn drive_refill(&mut self) {
         let Some(mut refill) = self.recovery.refill.take() else { return };
-        refill.window.check_congestion(self.now, refill.open_ranges.len());
-        while refill
-            .find_next_range_time(self.recovery.host_refill_limit)
-            .is_some_and(|time| time <= self.now)
-        {
+        let now = self.now;
+        refill
+            .open_ranges
+            .retain(|&range, open_range| range < refill.next_range || now < open_range.deadline);
+        while refill.find_next_range_time(self.get_host_limit()).is_some_and(|time| time <= now) {
             // Another joiner's request may have delivered this range already.
             if !refill.is_done[refill.next_range as usize] {
-                refill.open_ranges.insert(refill.next_range, OpenRange::new(self.now));
+                refill.open_ranges.entry(refill.next_range).or_insert_with(|| OpenRange::new(now));
             }
             refill.next_range += 1;
         }
         let first_needed_range = refill.open_ranges.first_key_value().map_or(0, |(&range, _)| range);
-        let now = self.now;
         // After the window has shrunk, the ranges beyond it are not requested again yet.
-        let open_ranges = refill.open_ranges.iter_mut().take(refill.window.size());
+        let retry_count = refill.get_range_limit(self.get_host_limit()).max(MIN_WINDOW);
+        let open_ranges = refill.open_ranges.iter_mut().take(retry_count);
         for (&range, open_range) in open_ranges.filter(|(_, open_range)| open_range.deadline <= now) {
+            if open_range.attempt_count > 0 {
+                refill.window.record_timeout(now);
+            }
             if self.should_postpone_range_retry(open_range, refill.latency) {
                 open_range.deadline = now + self.get_fetch_timeout(0);
                 continue;
@@ -233,11 +288,23 @@ impl Member {
         }
     }
 
-    pub(in crate::member) fn handle_refill_pending(&mut self, range: u32) {
-        if let Some(open_range) =
-            self.recovery.refill.as_mut().and_then(|refill| refill.open_ranges.get_mut(&range))
-        {
-            open_range.pending_lease = Lease::new(self.now, PENDING_LIFETIME);
+    /// A decoder sends this to the other joiners when it starts a range, and to all after each of its timeouts.
+    pub(in crate::member) fn handle_refill_pending(&mut self, from: Slot, range: u32) {
+        let (now, deadline) = (self.now, self.now + self.get_fetch_timeout(2));
+        let min_timeout = self.config.retry_timeout * FETCH_TIMEOUT_FACTOR;
+        let is_needed = |refill: &&mut Refill| refill.is_done.get(range as usize) == Some(&false);
+        let Some(refill) = self.recovery.refill.as_mut().filter(is_needed) else { return };
+        let decoder = SlotSet::from_iter([from]);
+        let open_range = refill.open_ranges.entry(range).or_insert_with(|| OpenRange {
+            deadline,
+            decoder,
+            asked: decoder,
+            ..OpenRange::new(now)
+        });
+        if !open_range.is_shared && now < open_range.open_time + min_timeout {
+            open_range.is_shared = true;
+        } else {
+            open_range.pending_lease = Lease::new(now, PENDING_LIFETIME);
         }
     }
 
@@ -290,7 +357,6 @@ impl Member {
                 self.store_copied_write(write);
             }
         }
-        refill.window.record_lead(range.saturating_sub(refill.next_range));
         refill.is_done[range as usize] = true;
         refill.done_count += 1;
         if let Some(open_range) = refill.open_ranges.get(&range).filter(|open| open.asked.contains(from)) {
@@ -299,9 +365,16 @@ impl Member {
             let latency = self.now.saturating_sub(request_time).min(MAX_RETRY_DELAY);
             refill.latency = refill.latency.map(|earlier| earlier * 3 / 4).max(Some(latency));
         }
-        let open_count = refill.open_ranges.len();
-        if let Some(OpenRange { request_time, attempt_count: 1, .. }) = refill.open_ranges.remove(&range) {
-            refill.window.record_reply(self.now, self.now.saturating_sub(request_time), open_count);
+        if let Some(OpenRange { request_time, attempt_count: 1, is_shared: false, .. }) =
+            refill.open_ranges.remove(&range)
+        {
+            let (now, latency) = (self.now, self.now.saturating_sub(request_time));
+            match &mut self.recovery.host_refill_limit {
+                Some(HostLimit { is_window: true, lease, samples, .. }) if lease.is_valid(now) => {
+                    samples.extend((samples.len() < MAX_HOST_SAMPLES).then_some((now, latency)))
+                }
+                _ => refill.window.record_delivery(now, latency, 1),
+            }
         }
         self.recovery.refill = Some(refill);
         self.drive_refill();

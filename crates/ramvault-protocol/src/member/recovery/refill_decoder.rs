@@ -76,6 +76,7 @@ impl Member {
         let position =
             self.record.start.max(self.membership.candidates().find_highest_base().unwrap_or_default());
         self.start_gather(purpose, position, sectors, sources);
+        self.send_refill_pending(range, position, Some(joiner));
     }
 
     /// Returns the most refill gathers that this member may have open.
@@ -106,12 +107,14 @@ impl Member {
         sources.require_count(source_count, self.record.get_occupied_slots())
     }
 
-    /// Keeps the receivers of `range` from asking a second decoder.
-    pub(super) fn send_refill_pending(&mut self, range: u32, position: Version) {
-        for joiner in self.membership.hints().guess_refill_receivers(range) {
+    /// Tells the receivers of `range` that it is on its way, so that they need not request it.
+    pub(super) fn send_refill_pending(&mut self, range: u32, position: Version, excluded_slot: Option<Slot>) {
+        let is_included = |slot: &Slot| Some(*slot) != excluded_slot;
+        for joiner in self.membership.hints().guess_refill_receivers(range).filter(is_included) {
             self.send_to_slot(joiner, Body::RefillPending { range });
         }
         let candidates = self.membership.candidates().iter_receivers(range, position);
+        let candidates = candidates.filter(|candidate| is_included(&candidate.slot));
         for key in Vec::from_iter(candidates.map(|candidate| candidate.identity.key)) {
             self.send(Destination::Node(key), Body::RefillPending { range });
         }

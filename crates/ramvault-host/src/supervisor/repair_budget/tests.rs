@@ -1,0 +1,153 @@
+use super::*;
+
+const CACHE: usize = 64;
+
+fn create_candidate(array: usize, margin: isize) -> WaitingJoiner {
+    WaitingJoiner {
+        id: SlotId { array, slot: 0 },
+        margin,
+        is_home: array != CACHE,
+        idle_time: Duration::ZERO,
+        demand: 192,
+        range_cost: 1.0,
+    }
+}
+
+/// Takes `(array, slot, margin, is_stalled)` for each joiner.
+fn select(joiners: &[(usize, u8, isize, bool)]) -> Vec<(usize, u8)> {
+    let candidates = joiners.iter().map(|&(array, slot, margin, is_stalled)| WaitingJoiner {
+        id: SlotId { array, slot },
+        idle_time: if is_stalled { STALL_TIMEOUT } else { Duration::ZERO },
+        ..create_candidate(array, margin)
+    });
+    divide_window(candidates.collect(), 24, 2).into_keys().map(|id| (id.array, id.slot)).collect()
+}
+
+/// Returns the limits in a shared enclave, in the order of the arrays.
+fn list_limits(candidates: impl IntoIterator<Item = WaitingJoiner>, window_size: usize) -> Vec<u32> {
+    let array_count = RepairPolicy::SHARED.parallel_array_count;
+    divide_window(Vec::from_iter(candidates), window_size, array_count).into_values().collect()
+}
+
+#[test]
+fn the_least_redundancy_goes_first_and_the_cache_array_wins_a_tie() {
+    let joiners = [(0, 0, 2, false), (1, 0, 1, false), (9, 0, 0, false), (CACHE, 0, 1, false)];
+    assert_eq!(select(&joiners), [(9, 0), (CACHE, 0)]);
+    assert_eq!(select(&[(0, 0, 0, false), (1, 0, 0, false), (CACHE, 0, 2, false)]), [(0, 0), (1, 0)]);
+}
+
+#[test]
+fn the_most_urgent_array_gets_half_of_the_window_and_a_lone_one_all() {
+    let create_homes = || (1..8).map(|array| create_candidate(array, 1));
+    assert_eq!(list_limits(create_homes(), 80), [20; 4]);
+    assert_eq!(list_limits(create_homes().chain([create_candidate(0, 0)]), 80), [40; 2]);
+    assert_eq!(list_limits(create_homes().take(1), 80), [80]);
+}
+
+#[test]
+fn further_arrays_get_what_the_first_ones_cannot_use() {
+    let candidates = (0..64).map(|array| WaitingJoiner { demand: 16, ..create_candidate(array, 1) });
+    assert_eq!(list_limits(candidates, 100), [25, 25, 25, 25, 25, 20, 4]);
+}
+
+#[test]
+fn a_home_gets_the_hosts_part_of_the_window_and_never_nothing() {
+    for (own_array_count, expected) in [(0, 12), (65, 12), (20, 4), (1, 1)] {
+        let share = RepairShare { own_array_count, array_count: 65 };
+        let limits = [ArrayRole::Cache, ArrayRole::Home].map(|role| {
+            list_limits(
+                [WaitingJoiner { range_cost: share.get_range_cost(role), ..create_candidate(0, 2) }],
+                12,
+            )
+        });
+        assert_eq!(limits, [[12], [expected]]);
+    }
+}
+
+/// Returns the seconds in which 64 homes of 46,875 sectors refill over a link of `megabytes_per_second`, and the mean
+/// time that a range was queued. Each range takes two round trips, and the host decides every `MIN_STATUS_INTERVAL`.
+fn simulate_refill(round_trip: Duration, megabytes_per_second: f64) -> (f64, Duration) {
+    const RANGE_COUNT: u32 = 367;
+    let range_bytes =
+        MAX_FETCH_SECTORS * ramvault_protocol::CellLayout::get_cell_bytes(ramvault::Geometry::STANDARD);
+    let transfer_time = Duration::from_secs_f64(range_bytes as f64 / megabytes_per_second / 1e6);
+    let (mut window, mut now, mut link_time) =
+        (FlowWindow::new(WINDOW_LIMITS), Duration::ZERO, Duration::ZERO);
+    let (mut requested_counts, mut received_counts) = ([0; 64], [0; 64]);
+    let (mut replies, mut queue_time) = (std::collections::VecDeque::new(), Duration::ZERO);
+    while received_counts != [RANGE_COUNT; 64] {
+        let candidates = (0..64).filter(|&array| received_counts[array] < RANGE_COUNT).map(|array| {
+            WaitingJoiner { demand: RANGE_COUNT - received_counts[array], ..create_candidate(array, 0) }
+        });
+        let limits =
+            divide_window(candidates.collect(), window.get_size(), RepairPolicy::SHARED.parallel_array_count);
+        let decision_time = now + MIN_STATUS_INTERVAL;
+        loop {
+            for (SlotId { array, .. }, limit) in &limits {
+                while requested_counts[*array] < RANGE_COUNT.min(received_counts[*array] + limit) {
+                    requested_counts[*array] += 1;
+                    queue_time += link_time.saturating_sub(now);
+                    link_time = link_time.max(now) + transfer_time;
+                    replies.push_back((link_time + 2 * round_trip, now, *array));
+                }
+            }
+            if replies.front().is_none_or(|&(time, ..)| time > decision_time) {
+                break;
+            }
+            let (time, request_time, array) = replies.pop_front().unwrap();
+            window.record_past_delivery(decision_time, time, time - request_time, 1);
+            (now, received_counts[array]) = (time, received_counts[array] + 1);
+        }
+        now = decision_time;
+    }
+    (now.as_secs_f64(), queue_time / (64 * RANGE_COUNT))
+}
+
+/// The tables of `simulate_refill`.
+const TABLE_MEGABYTES: f64 = 64.0 * 46_875.0 * 432.0 / 1e6;
+
+#[test]
+fn the_budget_of_a_shared_enclave_permits_100_mb_per_second_at_a_round_trip_of_20_ms() {
+    let megabytes_per_second = TABLE_MEGABYTES / simulate_refill(Duration::from_millis(20), 500.0).0;
+    assert!(megabytes_per_second >= 300.0, "the budget limits the refill to {megabytes_per_second:.0} MB/s");
+}
+
+#[test]
+fn the_budget_fills_a_link_and_queues_less_than_a_ranges_own_latency() {
+    for (round_trip_ms, link_rate) in [(2, 500.0), (10, 500.0), (2, 12.5), (40, 12.5), (10, 100.0)] {
+        let round_trip = Duration::from_millis(round_trip_ms);
+        let (seconds, queue_time) = simulate_refill(round_trip, link_rate);
+        let context = format!("{round_trip:?}, {link_rate} MB/s: {seconds:.1} s, queue_time {queue_time:?}");
+        assert!(TABLE_MEGABYTES / seconds >= 0.7 * link_rate, "{context}");
+        // The smallest window takes 18 ms of the slowest link.
+        assert!(queue_time <= (2 * round_trip).max(Duration::from_secs_f64(0.4 / link_rate)), "{context}");
+    }
+}
+
+#[test]
+fn one_joiner_requests_the_ranges_of_its_array() {
+    let joiners = [(0, 4, 0, false), (0, 5, 0, false), (1, 4, 0, false), (2, 4, 0, false)];
+    assert_eq!(select(&joiners), [(0, 4), (1, 4)]);
+}
+
+#[test]
+fn the_stall_timeout_doubles_with_each_stalled_joiner() {
+    let count_selected = |idle_seconds| {
+        let idle_time = Duration::from_secs(idle_seconds);
+        let candidates = (0..32).map(|array| WaitingJoiner { idle_time, ..create_candidate(array, 1) });
+        divide_window(candidates.collect(), 24, 2).len()
+    };
+    assert_eq!([0, 1, 2, 4, 8, 16].map(count_selected), [2, 3, 4, 5, 6, 32]);
+}
+
+#[test]
+fn a_stalled_joiner_makes_no_other_wait() {
+    let joiners = [(0, 4, -1, true), (1, 4, 0, true), (1, 5, 0, false), (2, 4, 0, false), (3, 4, 0, false)];
+    assert_eq!(select(&joiners), [(0, 4), (1, 4), (1, 5), (2, 4)]);
+}
+
+#[test]
+fn a_stalled_joiner_gets_few_ranges_of_a_large_window() {
+    let stalled = WaitingJoiner { idle_time: STALL_TIMEOUT, ..create_candidate(0, -1) };
+    assert_eq!(list_limits([stalled, create_candidate(1, 0)], 100), [STALLED_RANGE_COUNT, 100]);
+}
