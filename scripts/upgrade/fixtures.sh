@@ -103,8 +103,7 @@ start_host() {
 upgrade_hosts() {
   local name
   for name in "${host_names[@]}"; do
-    # It can refuse while a signer has sessions with only some of the voters.
-    wait_until "$1" check-restart "$name" --margin 1
+    "$1" check-restart "$name" --margin 1
     kill "${host_pids[$name]}"
     wait "${host_pids[$name]}" || true
     start_host "$1" "$name"

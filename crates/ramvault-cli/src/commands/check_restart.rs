@@ -1,10 +1,15 @@
 //! `ramvault check-restart`.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use ramvault_host::{Cluster, ClusterStatus};
 
 use crate::arguments::ClusterArguments;
 use crate::output::format_count;
+
+/// How long a signer gets to open or close its sessions.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,8 +30,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = arguments.cluster.open()?;
     let get_name = |name: &String| Ok(cluster.deployment().get_host(name)?.name.as_str());
     let names = arguments.hosts.iter().map(get_name).collect::<anyhow::Result<Vec<_>>>()?;
-    let status = cluster.get_status();
-    let reason = check_margin(&cluster, &status, &names, arguments.margin)?;
+    let reason = ClusterStatus::check_with_settled_sessions(
+        SESSION_TIMEOUT,
+        || cluster.get_status(),
+        |status| check_margin(&cluster, status, &names, arguments.margin),
+    )?;
     cluster.check_other_occupants(&names).context("unsafe")?;
     println!("safe: {reason}");
     Ok(())

@@ -4,6 +4,7 @@
 //! returns to its own host with no command.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +135,30 @@ impl ArrayStatus {
 }
 
 impl ClusterStatus {
+    /// Returns the result of `check` for a status from `get_status`. A signer that attaches or closes has sessions with
+    /// only some voters, so a failure beside such voters is final only after `timeout`.
+    pub fn check_with_settled_sessions<T>(
+        timeout: Duration,
+        mut get_status: impl FnMut() -> Self,
+        check: impl Fn(&Self) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let lacks_session = |array: &ArrayStatus| {
+            array.members.iter().any(|member| member.is_healthy() && array.is_cut_off_from_signer(member))
+        };
+        let mut deadline = None;
+        loop {
+            let status = get_status();
+            let (result, now) = (check(&status), Instant::now());
+            if result.is_ok()
+                || !status.arrays.iter().any(lacks_session)
+                || now >= *deadline.get_or_insert(now + timeout)
+            {
+                return result;
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
     /// A host that `hosts.toml` does not list is a failure domain of its own.
     pub(crate) fn locate_host(&self, name: &str) -> Location {
         let host = self.hosts.iter().find(|host| host.name == name && !host.domain.is_empty());
@@ -210,4 +235,41 @@ fn find_most_frequent_domain(locations: &[Location]) -> (String, u8) {
         *counts.entry(location.domain.clone()).or_insert(0) += 1;
     }
     counts.into_iter().rev().max_by_key(|&(_, count)| count).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::fixtures::{create_deployment, create_layout, create_status, create_voters};
+
+    /// In each status in turn, the signer has sessions with that many voters of every array.
+    fn check_restart(host_count: usize, timeout: Duration, session_counts: &[u8]) -> bool {
+        let (deployment, layout) = (create_deployment(13), create_layout());
+        let mut session_counts = session_counts.iter();
+        let get_status = || {
+            let (mut slots, count) =
+                (create_voters(&layout), session_counts.next().expect("a status too many"));
+            slots.iter_mut().for_each(|member| member.report.is_signer_connected = member.slot < *count);
+            create_status(&layout, &deployment.hosts, &[], &slots)
+        };
+        let is_restarted = |name: &str| deployment.hosts[..host_count].iter().any(|host| host.name == name);
+        let check = |status: &ClusterStatus| {
+            anyhow::ensure!(status.arrays[0].get_tolerance_without(is_restarted) > 0, "unsafe");
+            Ok(())
+        };
+        ClusterStatus::check_with_settled_sessions(timeout, get_status, check).is_ok()
+    }
+
+    #[test]
+    fn a_signer_that_attaches_or_closes_does_not_make_a_restart_unsafe() {
+        let timeout = Duration::from_secs(3600);
+        assert!(check_restart(1, timeout, &[7, 9, 13]));
+        assert!(check_restart(1, timeout, &[9, 0]));
+    }
+
+    #[test]
+    fn a_restart_is_unsafe_if_sessions_or_voters_stay_missing() {
+        assert!(!check_restart(1, Duration::from_millis(100), &[9, 9]));
+        assert!(!check_restart(3, Duration::from_secs(3600), &[13]));
+    }
 }
