@@ -11,4 +11,4 @@ Without the early refusal, the seed passes. That refusal keeps lost sectors from
 
 No fix was attempted. One option is to move the read to the end of the queue under its old deadline. Another is to end the writer's backoff when a lagging member acknowledges.
 
-Test: `a_suspect_read_in_a_full_window_waits_for_a_lagging_member`, which is expected to fail. It runs the seed, so a change of the draws needs a scripted schedule in its place.
+Test: `a_suspect_read_in_a_full_window_waits_for_a_lagging_member`, which is expected to fail. It is scripted, with a partition as the lag.

@@ -1,8 +1,26 @@
-# Two stalls that are not traced
+# Two stalls of a million seeds
 
-Found by the simulator, in a million seeds from 27011100000. **Open.** Both also fail on 9a66ad0d, and neither loses data or gives a wrong answer.
+Found by the simulator, in a million seeds from 27011100000. Both also fail on 9a66ad0d, and neither loses data or gives a wrong answer. The seeds apply to 5bf34ebc, and the tests are scripted.
 
-| seed | how it shows | test, which is expected to fail |
-|---|---|---|
-| 27011226222 | Exactly 10 of 15 members vote, and a read fails as `Unavailable` after the faults have stopped | `a_read_succeeds_with_exactly_a_quorum_of_fifteen_members` |
-| 27011272664 | A 6+2 array is beyond its fault limit. For 31 s it neither seals nor is reported as lost, while its candidates keep filling | `an_array_beyond_its_fault_limit_seals_or_is_reported_as_lost` |
+## Seed 27011226222: a lost read request was never repeated
+
+**Fixed.** Exactly 10 of 15 members vote, and a read fails as `Unavailable` after the faults have stopped.
+
+1. Jumps of the signer's clock raise its estimate of the round trip to over a quarter of `read_timeout`.
+2. A lagging member drops the request, because its queue of deferred reads is full.
+3. The first retry is due after four round trips, but [at most after `read_timeout`](read-expires-before-its-hedge.md). That is the read's deadline.
+
+The first retry now comes after at most half of `read_timeout`. Test: `a_lost_request_is_repeated_before_the_deadline_of_its_read`.
+
+## Seed 27011272664: a joiner that cannot catch up hides a loss
+
+**Open.** A 6+2 array is beyond its fault limit, and neither seals nor is reported as lost.
+
+1. A joiner has every range, and lacks one write of the log.
+2. Three members restart. Four voters remain, one too few for a majority seal.
+3. The host corrupts that write on three of the four, so it does not decode.
+4. The joiner repeats its catch-up for ever. It reports a blocked refill only while it lacks a range, so its slot does not count as unfilled.
+
+Without the corruption, the joiner votes. A fix would let the check of a blocked refill cover the log. None was attempted, because `lost` invites an erasure, and so needs a proof that no member can complete the write.
+
+Test: `an_array_beyond_its_fault_limit_seals_or_is_reported_as_lost`, which is expected to fail.

@@ -276,7 +276,7 @@ impl ArrayWriter {
             } else {
                 self.record.get_occupied_slots()
             };
-            let retry_time = self.now + self.get_retry_timeout().min(self.config.read_timeout);
+            let retry_time = self.now + self.get_retry_timeout().min(self.config.read_timeout / 2);
             let mut batch = ReadBatch {
                 gather,
                 kind,

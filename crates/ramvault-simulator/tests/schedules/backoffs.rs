@@ -78,14 +78,9 @@ fn failed_probes_do_not_prolong_the_seal_of_an_abandoned_ballot() {
     read_with_read_quorum(&mut script, V1, Duration::from_millis(750));
 }
 
-#[test]
-fn a_full_batch_asks_the_remaining_voters_before_its_deadline() {
-    let mut script = Script::start_with(|config| {
-        config.writer.read_timeout = Duration::from_millis(500);
-        config.writer.limits.fetch_sectors = 1;
-    });
+/// Raises the writer's estimate of the round trip above 500 ms.
+fn raise_round_trip(script: &mut Script) {
     let writer = script.writer;
-    // Raises the estimated round trip above `read_timeout`.
     for _ in 0..10 {
         let replies = script.hold_messages(move |envelope| envelope.to == writer);
         let confirmation = script.begin_confirm(writer);
@@ -95,7 +90,31 @@ fn a_full_batch_asks_the_remaining_voters_before_its_deadline() {
         script.release(replies);
         script.wait_until("the confirmation ends", |cluster| cluster.is_confirmed(writer, confirmation));
     }
+}
+
+#[test]
+fn a_full_batch_asks_the_remaining_voters_before_its_deadline() {
+    let mut script = Script::start_with(|config| {
+        config.writer.read_timeout = Duration::from_millis(500);
+        config.writer.limits.fetch_sectors = 1;
+    });
+    raise_round_trip(&mut script);
     read_with_read_quorum(&mut script, V1, Duration::from_millis(500));
+}
+
+/// The schedule of seed 27011226222 on 5bf34ebc.
+#[test]
+fn a_lost_request_is_repeated_before_the_deadline_of_its_read() {
+    let mut script = Script::start_with(|config| config.writer.read_timeout = Duration::from_millis(500));
+    raise_round_trip(&mut script);
+    let (writer, initial_members) = (script.writer, script.initial_members.clone());
+    initial_members[..3].iter().for_each(|&member| script.kill(member));
+    let loss = script.isolate(&initial_members[3..4]);
+    let read = script.begin_read(writer, SECTOR);
+    script.run_for(Duration::from_millis(1));
+    script.remove_rule(loss);
+    script.run_for(Duration::from_millis(500));
+    assert_eq!(script.get_read_value(writer, read), Some(Written(V1)));
 }
 
 /// Gives only `proposer` the next attach, and no promise.

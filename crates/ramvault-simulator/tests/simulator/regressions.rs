@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{CellLayout, PrefillKind, PrefillStage, Role, ShardLocation, Slot, Version};
-use ramvault_simulator::MessageKind::{Ack, CatchUpReply, FetchReply, Prepare, Record, Write};
+use ramvault_simulator::MessageKind::{Ack, CatchUpReply, FetchReply, Prepare, Record, Refill, Write};
 use ramvault_simulator::{Cluster, ClusterConfig, Corruption, FIRST_RELEASE, NodeId, ReadValue};
 
 const FIRST_SHARD_BIT: usize = 8 * CellLayout::HEADER_BYTES;
@@ -525,32 +525,38 @@ fn the_scan_oracle_expects_a_rewritten_unwritten_sector_to_stay_unwritten() {
 }
 
 /// The first three failed with a signer of protocol version 5 in record format 6, and `majority_seal::old_signers` has
-/// those schedules. In the others, an upgrade and a majority seal follow such a signer.
+/// those schedules. `an_upgrade_and_a_majority_seal_keep_the_writes_of_a_version_5_signer` has those of the others.
 #[test]
 fn seeds_with_a_version_5_signer_keep_every_invariant() {
-    let cases: [(u64, &[&str]); 5] = [
-        (4_102_013_862, &["recovered_runs"]),
-        (4_102_704_458, &[]),
-        (27_010_160_030, &["recovered_runs"]),
-        (4_102_005_884, &["format_upgrades", "home_majority_seals", "recovered_runs"]),
-        (4_103_006_051, &["format_upgrades", "cache_majority_seals", "recovered_runs"]),
-    ];
-    for (seed, paths) in cases {
-        let coverage = ramvault_simulator::run_seed(seed, Default::default());
-        for path in paths.iter().chain(&["version_5_writers"]) {
-            assert!(
-                coverage.iter().any(|(name, count)| name == *path && count > 0),
-                "seed {seed} has no {path}"
-            );
-        }
+    for seed in [4_102_013_862, 4_102_704_458, 27_010_160_030, 4_102_005_884, 4_103_006_051] {
+        // A violation panics.
+        ramvault_simulator::run_seed(seed, Default::default());
     }
 }
 
-/// Open bug: journal/bugs/suspect-read-is-refused-before-its-timeout.md.
+/// The schedule of seed 4102701638 on 5bf34ebc. Open bug: journal/bugs/suspect-read-is-refused-before-its-timeout.md.
 #[test]
-#[should_panic(expected = "progress: without faults, sector 3 read as Err(Unavailable")]
+#[should_panic(expected = "the read is refused before its timeout")]
 fn a_suspect_read_in_a_full_window_waits_for_a_lagging_member() {
-    ramvault_simulator::run_seed(4_102_701_638, Default::default());
+    let mut config = ClusterConfig::new(4, 1);
+    config.writer.limits.read_batches = 1;
+    let mut cluster = Cluster::new(config);
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.write(writer, 0, 1);
+    cluster.wait_until_stable(writer);
+    cluster.wait_until("the spares are erased", |cluster| {
+        members.iter().all(|&member| cluster.get_status(member).spare_count == 0)
+    });
+    let lag = cluster.isolate(&members[..1]);
+    cluster.corrupt(members[2], 0, Corruption::FlipBit(FIRST_SHARD_BIT));
+    let read = cluster.begin_read(writer, 0);
+    cluster.run_for(Duration::from_millis(1));
+    cluster.begin_read(writer, 1);
+    cluster.run_for(cluster.get_config().writer.read_timeout / 2);
+    assert_eq!(cluster.get_read_value(writer, read), None, "the read is refused before its timeout");
+    cluster.remove_rule(lag);
+    cluster.wait_until("the read ends", |cluster| cluster.get_read_value(writer, read).is_some());
+    assert_eq!(cluster.get_read_value(writer, read), Some(ReadValue::Written(1)));
 }
 
 /// `a_forced_write_above_the_next_start_does_not_block_the_level` keeps this seed's schedule.
@@ -581,16 +587,46 @@ fn the_oracle_sees_a_majority_level_before_it_is_sent() {
     }
 }
 
-/// Open bug: journal/bugs/two-untraced-stalls.md.
+/// The schedule of seed 27011272664 on 5bf34ebc. Open bug: journal/bugs/two-untraced-stalls.md.
 #[test]
-#[should_panic(expected = "progress: without faults, sector 0 read as Err(Unavailable")]
-fn a_read_succeeds_with_exactly_a_quorum_of_fifteen_members() {
-    ramvault_simulator::run_seed(27_011_226_222, Default::default());
-}
-
-/// Open bug: journal/bugs/two-untraced-stalls.md.
-#[test]
-#[should_panic(expected = "until an array can seal or is reported as lost")]
+#[should_panic(expected = "the joiner neither votes nor reports that it is blocked")]
 fn an_array_beyond_its_fault_limit_seals_or_is_reported_as_lost() {
-    ramvault_simulator::run_seed(27_011_272_664, Default::default());
+    let mut config = ClusterConfig::new(6, 2);
+    config.writer.tail_limit = 0;
+    let mut cluster = Cluster::new(config);
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.wait_until_stable(writer);
+    let refill = cluster.hold_messages(|sent| sent.get_kind() == Refill);
+    let joiner = cluster.restart_member(0, 0);
+    cluster.wait_until("the joiner requests its ranges", |cluster| cluster.iter_held().count() > 0);
+    let lag = cluster
+        .drop_messages(move |sent| sent.to == joiner && [Write, CatchUpReply].contains(&sent.get_kind()));
+    cluster.write(writer, 0, 1);
+    cluster.wait_until("the voters apply the write", |cluster| {
+        members[1..].iter().all(|&member| cluster.get_status(member).commit == cluster.get_commit(0))
+    });
+    cluster.kill(writer);
+    cluster.release(refill);
+    cluster.wait_until("the joiner has every range", |cluster| {
+        let status = cluster.get_status(joiner);
+        status.refilled_range_count == status.range_count
+    });
+    assert_eq!(cluster.get_status(joiner).role, Role::Refilling);
+
+    // Four voters remain, one too few for a majority seal, and the write that the joiner lacks does not decode.
+    cluster.declare_sector_lost(0, 0);
+    [1, 3, 7].into_iter().for_each(|slot| _ = cluster.restart_member(0, slot));
+    for slot in [2, 5, 6] {
+        cluster.corrupt(members[slot], 0, Corruption::FlipBit(FIRST_SHARD_BIT));
+        cluster.corrupt(members[slot], 0, Corruption::FlipLogBit(FIRST_SHARD_BIT));
+    }
+    cluster.remove_rule(lag);
+    for member in [joiner, members[2], members[4], members[5], members[6]] {
+        cluster.set_disconnected_slots(member, [1, 3, 7].map(Slot).into_iter().collect());
+    }
+    let is_decided = cluster.run_until(Duration::from_secs(30), |cluster| {
+        let status = cluster.get_status(joiner);
+        status.role == Role::Voter || status.is_refill_blocked
+    });
+    assert!(is_decided, "the joiner neither votes nor reports that it is blocked");
 }

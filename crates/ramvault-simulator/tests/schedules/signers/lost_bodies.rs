@@ -6,10 +6,10 @@ use std::time::Duration;
 use ramvault_codec::{Geometry, SecretBytes};
 use ramvault_protocol::volume::{
     AttachCondition, Corruption, LostSector, Operation, Outcome, SectorWrite, VolumeConfig, VolumeError,
-    VolumeState, VolumeVersion,
+    VolumeState, VolumeVersion, WriteRouting,
 };
-use ramvault_protocol::{Lifecycle, Timestamp, Version};
-use ramvault_simulator::{Cluster, ClusterConfig, MessageKind};
+use ramvault_protocol::{Lifecycle, RecordFormat, Timestamp, Version};
+use ramvault_simulator::{Cluster, ClusterConfig, FIRST_RELEASE, MessageKind};
 
 use crate::old_sessions::deliver_held_in_version;
 use crate::script::{SECTOR, SETTLING_TIME, carries_entry, match_kind};
@@ -55,13 +55,13 @@ fn recover_home(cluster: &mut Cluster) {
 }
 
 #[track_caller]
-fn assert_only_one_sector_is_lost(cluster: &mut Cluster, version: VolumeVersion) {
+fn assert_only_one_sector_is_lost(cluster: &mut Cluster, version: impl Into<Option<VolumeVersion>>) {
     let mut signer = Signer::attach(cluster);
     let errors = (0..signer.volume.get_layout().capacity()).filter_map(|sector| {
         let read = signer.submit(Operation::Read { sector });
         signer.wait_for_result(cluster, read, SETTLING_TIME).expect("the read ends").err()
     });
-    let expected = LostSector { sector: SECTOR.into(), version: Some(version) };
+    let expected = LostSector { sector: SECTOR.into(), version: version.into() };
     assert_eq!(Vec::from_iter(errors), [VolumeError::Corrupt(Corruption::LostSector(expected))]);
 }
 
@@ -255,6 +255,47 @@ fn a_standby_repeats_its_label_check_after_a_majority_seal() {
     assert_eq!(owner.read_counter(&mut cluster).1, 2);
     owner.update_counter(&mut cluster, 3);
     assert_eq!(standby.read_counter(&mut cluster).1, 3);
+}
+
+/// The schedules of seeds 4102005884 and 4103006051 on 5bf34ebc.
+#[test]
+fn an_upgrade_and_a_majority_seal_keep_the_writes_of_a_version_5_signer() {
+    for (array, write_routing) in
+        [(HOME, WriteRouting::AlwaysDirect), (CACHE_ARRAY, WriteRouting::AlwaysCache)]
+    {
+        let (cache_geometry, release) = (Some(Geometry::new(7, 6, 64).unwrap()), FIRST_RELEASE + 1);
+        let mut cluster = Cluster::new(ClusterConfig {
+            cache_geometry,
+            initial_release: release,
+            ..create_volume_config()
+        });
+        let config = VolumeConfig { write_routing, ..VolumeConfig::default() };
+        let mut owner = Signer::begin_attach_with(&mut cluster, config, Cluster::start_writer_in_version_5);
+        let version = owner.update_counter(&mut cluster, 1);
+        run_signer(&mut cluster, &mut owner);
+        crash_signer(&mut cluster, &owner);
+        for array in [HOME, CACHE_ARRAY] {
+            assert_eq!(cluster.get_record(array).format, RecordFormat::V5);
+            cluster.request_min_release(cluster.get_members(array)[0], release);
+            cluster.wait_until("the format rises", |cluster| {
+                cluster.get_record(array).format == RecordFormat::V6
+            });
+        }
+        cluster.run_for(SETTLING_TIME);
+
+        let members = cluster.get_members(array);
+        // A home keeps a stable sector only through three losses, and a cache array through six.
+        restart_members(&mut cluster, array, 0..4);
+        cluster.order_recovery(array, &members[..4]);
+        cluster.run_for(SETTLING_TIME);
+        assert!(cluster.get_record(array).majority_segment.0 > 0, "array {array} has had no majority seal");
+        if array == HOME {
+            // No header names its version.
+            assert_only_one_sector_is_lost(&mut cluster, None);
+        } else {
+            assert_eq!(Signer::attach(&mut cluster).read_counter(&mut cluster), (version, 1));
+        }
+    }
 }
 
 /// Members of release 0.4.0 stored the line of a signer of protocol version 5, and that signer has crashed.
