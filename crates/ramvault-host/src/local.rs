@@ -40,6 +40,7 @@ pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<LocalPrep
         deployment.as_ref().is_none_or(|deployment| deployment.local),
         "{shown_path} describes a deployment on other machines; use `ramvault create`, or another --dir"
     );
+    directory.wait_for_lock_release(LOCAL_HOST_NAME);
     ensure!(
         !directory.is_local_lock_file_held()?,
         "a cluster is already running in {shown_path}; `ramvault down` stops it"
@@ -49,6 +50,7 @@ pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<LocalPrep
         "a host is already running under the path or the hosts.toml of {shown_path}, and may belong to a directory \
          that was moved or copied; use another --dir, without a hosts.toml"
     );
+    directory.wait_for_exiting_enclaves(LOCAL_HOST_NAME)?;
     let has_volume = !directory.find_enclaves(LOCAL_HOST_NAME)?.is_empty();
     if has_volume {
         directory.check_geometry(LOCAL_HOST_NAME)?;

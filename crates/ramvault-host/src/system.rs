@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use procfs_core::FromRead;
-use procfs_core::process::StatM;
+use procfs_core::process::{StatM, Status};
 use rustix::process::{
-    Resource, Rlimit, getpid, getpriority_process, getrlimit, setpriority_process, setrlimit,
+    Resource, Rlimit, Signal, getpid, getpriority_process, getrlimit, setpriority_process, setrlimit,
 };
 use socket2::{Domain, Socket, Type};
 
@@ -171,6 +171,14 @@ pub(crate) fn get_anonymous_bytes(pid: u32) -> Option<u64> {
 /// Includes the mapped pages that are not resident yet.
 pub(crate) fn get_data_bytes(pid: u32) -> Option<u64> {
     read_memory_bytes(pid, |sizes| sizes.data)
+}
+
+/// Returns whether the process is killed, exiting or gone. It keeps its locks and ports until its last thread has ended,
+/// which can take seconds.
+pub(crate) fn is_exiting(pid: u32) -> bool {
+    let is_killed = |status: &Status| status.shdpnd & (1 << (Signal::KILL.as_raw() - 1)) != 0;
+    Status::from_file(format!("/proc/{pid}/status"))
+        .map_or(true, |status| status.state.starts_with('Z') || is_killed(&status))
 }
 
 /// Returns the CPU time of a process, which may be a zombie. `/proc/PID/stat` counts 10 ms ticks,

@@ -2,18 +2,17 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::time::Duration;
 
+use crate::support::privileges::skip_test;
 use crate::support::{
     ENCLAVE, HOSTILE_RATES, Signal, TestCluster, assert_refusal, assert_success, create_command,
-    get_ramvault_path, send_signal, wait_until,
+    get_ramvault_path, is_running, send_signal, wait_until,
 };
 use rustix::process::{Pid, getpriority_process, setpriority_process};
 use serde_json::{Value, json};
-
-fn is_running(pid: u32) -> bool {
-    std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|text| !text.contains(") Z "))
-}
 
 #[test]
 fn the_demo_passes_and_leaves_no_file() {
@@ -116,6 +115,49 @@ fn up_replaces_a_cluster_whose_processes_are_all_dead() {
     wait_until("the enclaves exit", || !status.iter_members().any(|member| is_running(member.pid.unwrap())));
     assert!(!cluster.run(&["status"]).status.success());
     assert_success(cluster.run(&["up", "--arrays", "1"]));
+}
+
+/// Keeps a thread of `pid` from finishing its exit until the result is dropped, as a blocked `fsync` would.
+fn delay_exit(pid: u32) -> Option<mpsc::Sender<()>> {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let mut thread_ids: Vec<i32> =
+        threads.map(|thread| thread.file_name().to_str().unwrap().parse().unwrap()).collect();
+    // The main thread comes last, so that it becomes a zombie.
+    thread_ids.rotate_left(1);
+    let ((result_sender, result), (guard, release)) = (mpsc::channel(), mpsc::channel());
+    // The trace ends with the tracing thread.
+    std::thread::spawn(move || {
+        let (address, options) = (0_usize, libc::PTRACE_O_TRACEEXIT as usize);
+        // SAFETY: This request passes no pointer.
+        let trace_thread = |&id: &i32| unsafe { libc::ptrace(libc::PTRACE_SEIZE, id, address, options) } == 0;
+        result_sender.send(thread_ids.iter().any(trace_thread)).unwrap();
+        release.recv().ok();
+    });
+    result.recv().unwrap().then_some(guard)
+}
+
+#[test]
+fn up_waits_for_killed_processes_to_finish_their_exit() {
+    let cluster = TestCluster::start(1, 64);
+    let status = cluster.get_status();
+    let host_pid = status.hosts[0].pid.unwrap();
+    let member_pids = Vec::from_iter(status.iter_members().map(|member| member.pid.unwrap()));
+    send_signal(host_pid, Signal::STOP);
+    let (Some(host_delay), Some(member_delay)) = (delay_exit(host_pid), delay_exit(member_pids[0])) else {
+        return skip_test("ptrace is not permitted");
+    };
+    member_pids.iter().chain([&host_pid]).for_each(|&pid| send_signal(pid, Signal::KILL));
+    wait_until("the other enclaves exit", || !member_pids[1..].iter().copied().any(is_running));
+
+    let mut command = cluster.command("up");
+    let up = command.args(["--arrays", "1"]).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    for delay in [host_delay, member_delay] {
+        std::thread::sleep(Duration::from_millis(500));
+        drop(delay);
+    }
+    let output = String::from_utf8(assert_success(up.wait_with_output().unwrap())).unwrap();
+    assert!(!output.contains("are kept"), "{output}");
+    assert_success(cluster.write_sector(0, b"new volume"));
 }
 
 #[test]

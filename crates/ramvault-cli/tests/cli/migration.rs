@@ -54,17 +54,6 @@ fn run_migration_until_blocked(source: &TestCluster, target: &TestCluster) -> (C
     (child, BufReader::new(reader))
 }
 
-/// Returns once no thread of the process runs.
-fn stop_process(pid: u32) {
-    send_signal(pid, Signal::STOP);
-    wait_until("every thread has stopped", || {
-        let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap();
-        let mut states =
-            tasks.filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("stat")).ok());
-        states.all(|state| state.contains(") T ") || state.contains(") Z "))
-    });
-}
-
 fn try_attach(cluster: &TestCluster) -> Result<Volume, Error> {
     cluster.attach_with_options(Options {
         attach_timeout: TIMEOUT,
@@ -205,9 +194,9 @@ fn a_stopped_migration_cannot_activate_its_target_after_another_one_has_finished
     let members = [0, 1, 2, 3].map(|slot| source.get_pid(1, slot));
     // The command waits for its output to be read, and then for four stopped members, so no signal can be late.
     let (stale, mut output) = run_migration_until_blocked(&source, &stale_target);
-    members.iter().for_each(|&pid| stop_process(pid));
+    members.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
     (&mut output).lines().find(|line| line.as_ref().unwrap() == "attaching the source").unwrap().unwrap();
-    stop_process(stale.id());
+    send_signal(stale.id(), Signal::STOP);
     members.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
 
     let expected = fill_volume(&source.attach(), 2).unwrap();

@@ -20,5 +20,5 @@ pub use run::{ChaosOptions, ProgressCallback, Target, run_chaos};
 pub use schedule::FaultKind;
 pub use signer::run_signer;
 pub use statistics::{LatencySample, LoadSummary};
-pub use testbed::{PausedProcess, Testbed, describe_members, retry_until_ok};
+pub use testbed::{PausedProcess, Testbed, describe_members, retry_until_ok, wait_for_stop};
 pub use workload::BLOCK_SECTORS;

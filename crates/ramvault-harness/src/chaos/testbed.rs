@@ -47,12 +47,7 @@ impl PausedProcess {
         let process = Pid::from_raw(pid as i32).context("pid is 0")?;
         kill_process(process, Signal::STOP).with_context(|| format!("cannot pause pid {pid}"))?;
         let paused_process = Self(process);
-        let deadline = Instant::now() + RECOVERY_TIMEOUT;
-        while has_running_thread(pid) {
-            ensure!(Instant::now() < deadline, "pid {pid} has not stopped after {RECOVERY_TIMEOUT:?}");
-            thread::sleep(STOP_POLL_INTERVAL);
-        }
-        Ok(paused_process)
+        wait_for_stop(pid).map(|()| paused_process)
     }
 
     /// Fails if a signal from outside has resumed it, as the kernel's to a process group whose shell has exited.
@@ -64,6 +59,16 @@ impl PausedProcess {
         );
         Ok(())
     }
+}
+
+/// Returns once no thread of `pid` runs.
+pub fn wait_for_stop(pid: u32) -> Result<()> {
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    while has_running_thread(pid) {
+        ensure!(Instant::now() < deadline, "pid {pid} has not stopped after {RECOVERY_TIMEOUT:?}");
+        thread::sleep(STOP_POLL_INTERVAL);
+    }
+    Ok(())
 }
 
 /// Returns whether a thread of `pid` is neither stopped nor dead.

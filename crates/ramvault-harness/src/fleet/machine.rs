@@ -106,6 +106,9 @@ impl Machine {
             && process.try_wait()?.is_none()
         {
             kill_process(Pid::from_child(process), signal)?;
+            if signal == Signal::STOP {
+                crate::chaos::wait_for_stop(process.id())?;
+            }
         }
         Ok(())
     }

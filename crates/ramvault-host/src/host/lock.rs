@@ -1,13 +1,20 @@
 //! Lets only one process run a host from a directory.
 
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixDatagram;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use procfs_core::{FromRead, Locks};
 
 use crate::ClusterDirectory;
 use crate::files::{create_private_directory, try_lock_file};
 use crate::supervisor::SocketNames;
+use crate::system::is_exiting;
+
+/// Also the delay of the refusal beside a live host in another PID namespace.
+const LOCK_RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct HostLock {
     /// It cannot be deleted and needs no disk space, but only its own network namespace sees it.
@@ -18,6 +25,7 @@ pub(super) struct HostLock {
 
 impl HostLock {
     pub fn acquire(directory: &ClusterDirectory, name: &str) -> Result<Self> {
+        directory.wait_for_lock_release(name);
         let describe_conflict =
             || format!("host {name} is already running in {}", directory.path().display());
         let socket = SocketNames::new(directory, name)?.try_lock_host()?.with_context(describe_conflict)?;
@@ -29,7 +37,27 @@ impl HostLock {
     }
 }
 
+/// After `restart-host`, this process took the lock that a child of its previous daemon still shares.
+fn has_live_holder(lock_inode: u64) -> bool {
+    let Ok(Locks(locks)) = Locks::from_file("/proc/locks") else { return true };
+    let pids = locks.iter().filter(|lock| lock.inode == lock_inode).filter_map(|lock| lock.pid);
+    pids.map(|pid| pid as u32).any(|pid| pid != std::process::id() && !is_exiting(pid))
+}
+
 impl ClusterDirectory {
+    /// Waits while the locks of a host that has ended are still held, by one of its threads or by a child that has yet
+    /// to execute its enclave. It proves nothing, so the caller then tests the locks.
+    pub(crate) fn wait_for_lock_release(&self, host_name: &str) {
+        let Ok(metadata) = self.get_host_lock_path(host_name).metadata() else { return };
+        let deadline = Instant::now() + LOCK_RELEASE_TIMEOUT;
+        while self.is_host_running(host_name).unwrap_or(false)
+            && !has_live_holder(metadata.ino())
+            && Instant::now() < deadline
+        {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
     /// Returns whether a process on this machine runs the host from this directory.
     pub fn is_host_running(&self, host_name: &str) -> Result<bool> {
         let path = self.get_host_lock_path(host_name);

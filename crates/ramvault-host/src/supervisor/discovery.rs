@@ -23,8 +23,9 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, geteuid};
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use super::process::{Process, kill_processes};
+use super::process::{Process, kill_processes, wait_for_exits};
 use crate::reservations::Occupant;
+use crate::system::is_exiting;
 use crate::{ClusterDirectory, SlotId};
 
 /// Stands for the array and the slot in the socket name of a shared enclave.
@@ -286,6 +287,14 @@ impl ClusterDirectory {
     pub fn find_enclaves(&self, host_name: &str) -> Result<Vec<u32>> {
         let names = SocketNames::new(self, host_name)?;
         names.find_enclaves(&BTreeSet::new())?.map(|enclave| Ok(enclave?.process.pid)).collect()
+    }
+
+    /// An enclave that is killed accepts connections until the kernel has freed its tables.
+    pub(crate) fn wait_for_exiting_enclaves(&self, host_name: &str) -> Result<()> {
+        let names = SocketNames::new(self, host_name)?;
+        let enclaves = names.find_enclaves(&BTreeSet::new())?.collect::<Result<Vec<_>>>()?;
+        let processes = enclaves.iter().map(|enclave| &enclave.process);
+        wait_for_exits(&Vec::from_iter(processes.filter(|process| is_exiting(process.pid))))
     }
 
     /// Kills the enclaves of [`Self::find_enclaves`], and returns their number once all have exited.

@@ -59,9 +59,13 @@ impl AsFd for Process {
 pub(super) fn kill_processes(processes: &[&Process]) -> Result<usize> {
     // Signalling all first lets the kernel free their memory in parallel.
     processes.iter().for_each(|process| process.send_kill_signal());
+    wait_for_exits(processes).map(|()| processes.len())
+}
+
+pub(super) fn wait_for_exits(processes: &[&Process]) -> Result<()> {
     let deadline = Instant::now() + EXIT_TIMEOUT;
     let running = processes.iter().filter(|process| !process.wait_for_exit(deadline));
     let pids: Vec<_> = running.map(|process| process.pid).collect();
     ensure!(pids.is_empty(), "the enclaves with pids {pids:?} did not exit within {EXIT_TIMEOUT:?}");
-    Ok(processes.len())
+    Ok(())
 }

@@ -6,9 +6,11 @@ use std::os::unix::process::CommandExt;
 use ramvault_host::{ClusterDirectory, LOCAL_HOST_NAME};
 use rustix::process::{Pid, kill_process_group};
 
-use super::fixture::{Daemon, is_running};
+use super::fixture::Daemon;
 use crate::support::deployment::TestDeployment;
-use crate::support::{Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
+use crate::support::{
+    Signal, TestCluster, assert_refusal, assert_success, is_running, send_signal, wait_until,
+};
 
 #[test]
 fn a_host_adopts_its_enclaves_however_it_ended() {

@@ -25,10 +25,6 @@ impl Drop for Daemon {
     }
 }
 
-pub fn is_running(pid: u32) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|text| !text.contains(") Z "))
-}
-
 /// Returns a signed build that differs from the installed binary, which could otherwise restore it.
 pub fn create_distinct_build(directory: &Path, release: &str) -> String {
     let path = directory.join("distinct");

@@ -2,10 +2,12 @@
 
 use std::fs;
 
-use super::fixture::{create_distinct_build, is_running};
+use super::fixture::create_distinct_build;
 use super::silent_members::start_deployment;
 use crate::support::deployment::TestHost;
-use crate::support::{ENCLAVE, LITERAL, Signal, TestCluster, assert_success, send_signal, wait_until};
+use crate::support::{
+    ENCLAVE, LITERAL, Signal, TestCluster, assert_success, is_running, send_signal, wait_until,
+};
 
 const SLOW_OPTIONS: [&str; 3] = ["--standbys=0", "--grace-seconds=1", "--refill-seconds=10"];
 

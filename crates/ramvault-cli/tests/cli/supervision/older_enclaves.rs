@@ -1,8 +1,7 @@
 //! Enclaves that only release 0.3.0 can upgrade.
 
-use super::fixture::is_running;
 use super::silent_members::start_deployment_without;
-use crate::support::{LITERAL, assert_refusal, create_command};
+use crate::support::{LITERAL, assert_refusal, create_command, is_running};
 
 #[test]
 fn enclaves_below_protocol_version_5_are_refused_and_keep_serving() {

@@ -11,12 +11,12 @@ use ramvault_harness::fleet::{mount_tmpfs, run_program};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
-use super::fixture::{Daemon, create_distinct_build, is_running};
+use super::fixture::{Daemon, create_distinct_build};
 use crate::support::deployment::TestDeployment;
 use crate::support::privileges::run_in_namespaces;
 use crate::support::{
     ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, create_command, get_ramvault_path,
-    send_signal, wait_until,
+    is_running, send_signal, wait_until,
 };
 
 /// No other process has it, so a limit on its tasks counts only those of one test.

@@ -9,10 +9,10 @@ use ramvault_harness::fleet::{Fleet, Machine, OPERATOR_ADDRESS, run_ip, run_prog
 use ramvault_host::{Cluster, ClusterStatus, SlotStatus};
 use ramvault_transport::MAX_SESSION_SILENCE;
 
-use super::fixture::{create_distinct_build, is_running};
+use super::fixture::create_distinct_build;
 use super::silent_members::start_deployment;
 use crate::support::privileges::{create_fleet, run_expected_failure_in_namespaces, run_in_namespaces};
-use crate::support::{Signal, TIMEOUT, send_signal, wait_until, wait_with_timeout};
+use crate::support::{Signal, TIMEOUT, is_running, send_signal, wait_until, wait_with_timeout};
 
 fn create_volume() -> (Fleet, Cluster) {
     let fleet = create_fleet(&["a", "b", "c", "d", "e", "f", "g"]);

@@ -6,10 +6,11 @@ use std::time::Duration;
 use ramvault_enclave::control::Request;
 use ramvault_host::{ClusterStatus, SlotStatus};
 
-use super::fixture::is_running;
 use super::silent_members::start_deployment;
 use crate::support::deployment::TestHost;
-use crate::support::{Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
+use crate::support::{
+    Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, is_running, send_signal, wait_until,
+};
 
 const HOME_COUNT: usize = 3;
 /// More than an array can lose.

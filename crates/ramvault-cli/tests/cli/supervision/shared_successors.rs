@@ -12,11 +12,10 @@ use ramvault_host::{
 };
 use ramvault_protocol::MemberConfig;
 
-use super::fixture::is_running;
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::updates::UpdateLoad;
 use crate::support::{
-    ENCLAVE, Signal, TestCluster, assert_success, send_signal, wait_until, wait_with_timeout,
+    ENCLAVE, Signal, TestCluster, assert_success, is_running, send_signal, wait_until, wait_with_timeout,
 };
 
 const HOME_SECTOR_COUNT: u32 = 1000;

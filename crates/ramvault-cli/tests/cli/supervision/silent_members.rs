@@ -6,11 +6,10 @@ use ramvault_harness::memory::EnclaveMemory;
 use ramvault_host::{ArrayState, MemberReport, MemberState, SlotStatus};
 use ramvault_protocol::SectorIndex;
 
-use super::fixture::is_running;
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::{
     ENCLAVE, LITERAL, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command,
-    send_signal, wait_until,
+    is_running, send_signal, wait_until,
 };
 
 const DOMAINS: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use super::fixture::is_running;
 use super::silent_members::{
     limit_memory, list_pids, list_slots, start_deployment, start_deployment_without,
 };
 use crate::support::deployment::TestHost;
-use crate::support::{Signal, TestCluster, assert_success, send_signal, wait_until, wait_with_timeout};
+use crate::support::{
+    Signal, TestCluster, assert_success, is_running, send_signal, wait_until, wait_with_timeout,
+};
 
 /// With a grace period of 1 s, a successor starts after 12 s, and its slot would return 2 s after it has filled.
 const RETURN_TIME: Duration = Duration::from_secs(20);

@@ -4,9 +4,11 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use super::fixture::{create_distinct_build, is_running};
+use super::fixture::create_distinct_build;
 use crate::support::deployment::{TestDeployment, TestHost};
-use crate::support::{Signal, TestCluster, assert_success, create_command, send_signal, wait_until};
+use crate::support::{
+    Signal, TestCluster, assert_success, create_command, is_running, send_signal, wait_until,
+};
 
 const DOMAINS: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];
 const VOLUME: [&str; 4] = ["--arrays", "1", "--sectors", "1000"];

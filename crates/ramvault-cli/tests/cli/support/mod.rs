@@ -42,8 +42,19 @@ pub fn wait_with_timeout(description: &str, timeout: Duration, mut condition: im
     }
 }
 
+/// For SIGSTOP, it returns once no thread runs. The others run on until the one that receives it gets a CPU.
+#[track_caller]
 pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    if signal == Signal::STOP {
+        ramvault_harness::chaos::wait_for_stop(pid).unwrap();
+    }
+}
+
+/// The main thread can be a zombie while other threads still hold the process's locks and ports.
+pub fn is_running(pid: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/status"))
+        .is_ok_and(|text| !(text.contains("\nState:\tZ") && text.contains("\nThreads:\t1\n")))
 }
 
 /// Returns `ramvault SUBCOMMAND --dir DIRECTORY`.
