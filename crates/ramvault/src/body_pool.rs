@@ -3,8 +3,8 @@
 //! They take fewer page faults, and the kernel frees them faster after a crash.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
@@ -17,7 +17,8 @@ use rustix::mm::{Advice, madvise};
 use crate::SECTOR_BYTES;
 
 const BLOCK_BYTES: usize = 32 << 20;
-const MAX_PREFAULTED_BLOCKS: usize = 4;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const MAX_PREFAULT_THREADS: usize = 4;
 /// 64 MiB. The memory of further free slots returns to the system.
 const MAX_FREE_SLOTS: usize = 16_384;
 /// Surplus slots accumulate for this long, so that adjacent ones share a system call.
@@ -35,6 +36,11 @@ static POOL: LazyLock<BodyPool> = LazyLock::new(|| BodyPool::new(MAX_FREE_SLOTS)
 /// Returns `data`, which has at most `SECTOR_BYTES`, padded with zeros to a sector.
 pub(crate) fn allocate_body(data: &[u8]) -> Body {
     POOL.allocate_body(data)
+}
+
+/// Returns how many bodies have been freed beyond `MAX_FREE_SLOTS` since the last call.
+pub(crate) fn take_surplus_count() -> usize {
+    std::mem::take(&mut lock_mutex(&POOL.surplus).added_count)
 }
 
 /// `SECTOR_BYTES` of `block`, from `offset`. No two slots overlap. The last slot of a block unmaps it.
@@ -104,41 +110,73 @@ impl Drop for PooledBody {
     }
 }
 
+/// Returns the offsets of the slots in the mapping at `address`.
+fn get_slot_offsets(address: *const u8) -> Range<usize> {
+    let start = address.align_offset(HUGE_PAGE_BYTES);
+    start..start + BLOCK_BYTES
+}
+
+/// The unused rest of the mapping keeps the kernel from merging the block with an adjacent one. A merge waits for that
+/// block's page fault while it holds the lock of the address space (`journal/tail-on-one-machine.md`).
 fn map_block() -> Option<MmapMut> {
-    let block = MmapMut::map_anon(BLOCK_BYTES).ok()?;
+    let block = MmapMut::map_anon(BLOCK_BYTES + HUGE_PAGE_BYTES).ok()?;
     // A kernel without transparent huge pages refuses the advice.
-    block.advise(memmap2::Advice::HugePage).ok();
+    block.advise_range(memmap2::Advice::HugePage, get_slot_offsets(block.as_ptr()).start, BLOCK_BYTES).ok();
     Some(block)
 }
 
 /// `MADV_POPULATE_WRITE` would hold the lock of the address space, and so stall the other threads' allocators.
 fn map_resident_block() -> Option<MmapMut> {
     let mut block = map_block()?;
-    block.chunks_mut(SECTOR_BYTES).for_each(|bytes| wipe(&mut bytes[..1]));
+    let offsets = get_slot_offsets(block.as_ptr());
+    block[offsets].chunks_mut(SECTOR_BYTES).for_each(|bytes| wipe(&mut bytes[..1]));
     Some(block)
 }
 
-#[derive(Default)]
 struct UnusedMemory {
     /// The first unused slot of the newest block.
     next_slot: Option<Slot>,
-    started_block_count: usize,
-    /// In a virtual machine, a huge page's first fault can take milliseconds, so other threads take it in advance.
-    prefault_threads: Vec<JoinHandle<Option<MmapMut>>>,
+    has_started_block: bool,
+    /// In a virtual machine, a huge page's first fault can take milliseconds, so other threads take it in advance. They
+    /// never exit, because starting and joining a thread takes the lock of the address space.
+    prefault_thread_count: usize,
+    /// At most one block for each prefault thread.
+    resident_blocks: (Sender<Option<MmapMut>>, Receiver<Option<MmapMut>>),
+    /// One for each block that is taken from `resident_blocks`.
+    block_requests: (Sender<()>, Receiver<()>),
 }
 
 impl UnusedMemory {
+    fn new() -> Self {
+        Self {
+            next_slot: None,
+            has_started_block: false,
+            prefault_thread_count: 0,
+            resident_blocks: crossbeam_channel::bounded(MAX_PREFAULT_THREADS),
+            block_requests: crossbeam_channel::bounded(MAX_PREFAULT_THREADS),
+        }
+    }
+
+    fn start_prefault_thread(&mut self) {
+        let (blocks, requests) = (self.resident_blocks.0.clone(), self.block_requests.1.clone());
+        let prefault_blocks =
+            move || while blocks.send(map_resident_block()).is_ok() && requests.recv().is_ok() {};
+        let builder = std::thread::Builder::new().name("ramvault-pool".into());
+        self.prefault_thread_count += usize::from(builder.spawn(prefault_blocks).is_ok());
+    }
+
     /// Returns the first slot of a new block. It never waits for a prefault.
     fn start_block(&mut self) -> Option<Slot> {
-        let finished_thread = self.prefault_threads.extract_if(.., |thread| thread.is_finished()).next();
-        let block = finished_thread.and_then(|thread| thread.join().ok()?).or_else(map_block)?;
+        let resident_block =
+            self.resident_blocks.1.try_recv().inspect(|_| _ = self.block_requests.0.try_send(()));
+        let block = resident_block.ok().flatten().or_else(map_block)?;
         // A program with few bodies gets no block in advance.
-        for _ in self.prefault_threads.len()..self.started_block_count.min(MAX_PREFAULTED_BLOCKS) {
-            let builder = std::thread::Builder::new().name("ramvault-pool".into());
-            self.prefault_threads.extend(builder.spawn(map_resident_block));
+        if std::mem::replace(&mut self.has_started_block, true)
+            && self.prefault_thread_count < MAX_PREFAULT_THREADS
+        {
+            self.start_prefault_thread();
         }
-        self.started_block_count += 1;
-        Some(Slot { block: Arc::new(block.into()), offset: 0 })
+        Some(Slot { offset: get_slot_offsets(block.as_ptr()).start, block: Arc::new(block.into()) })
     }
 }
 
@@ -146,6 +184,8 @@ impl UnusedMemory {
 struct Surplus {
     slots: Vec<Slot>,
     has_thread: bool,
+    /// The slots that were added to `slots` since the last `take_surplus_count`.
+    added_count: usize,
 }
 
 /// Every slot that it holds is all zeros.
@@ -163,7 +203,12 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl BodyPool {
     fn new(max_free_slots: usize) -> Self {
         let (free_sender, free_receiver) = crossbeam_channel::bounded(max_free_slots);
-        Self { free_sender, free_receiver, unused: Mutex::default(), surplus: Mutex::default() }
+        Self {
+            free_sender,
+            free_receiver,
+            unused: Mutex::new(UnusedMemory::new()),
+            surplus: Mutex::default(),
+        }
     }
 
     fn allocate_body(&'static self, data: &[u8]) -> Body {
@@ -197,7 +242,7 @@ impl BodyPool {
         };
         let end = offset + RESERVED_SLOT_COUNT * SECTOR_BYTES;
         let create_slot = |offset| Slot { block: Arc::clone(&block), offset };
-        unused.next_slot = (end < BLOCK_BYTES).then(|| create_slot(end));
+        unused.next_slot = (end < get_slot_offsets(block.as_ptr()).end).then(|| create_slot(end));
         drop(unused);
         let create_body = |offset| PooledBody { slot: Some(create_slot(offset)), pool: self };
         slots.extend((offset..end).step_by(SECTOR_BYTES).rev().map(create_body));
@@ -208,6 +253,7 @@ impl BodyPool {
         let Err(error) = self.free_sender.try_send(slot) else { return };
         let mut surplus = lock_mutex(&self.surplus);
         surplus.slots.push(error.into_inner());
+        surplus.added_count += 1;
         if !surplus.has_thread {
             let builder = std::thread::Builder::new().name("ramvault-pool".into());
             surplus.has_thread = builder.spawn(|| self.release_surplus()).is_ok();
@@ -261,6 +307,19 @@ mod tests {
         assert_eq!(offsets.max(), Some((RESERVED_SLOT_COUNT - 1) * SECTOR_BYTES));
         // A full free list makes the exiting thread start another.
         assert_eq!(allocate_in_thread(create_pool(0))[0], 1);
+    }
+
+    #[test]
+    fn no_two_blocks_share_a_memory_area_of_the_kernel() {
+        let blocks = Vec::from_iter((0..8).map(|_| map_block().unwrap()));
+        let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+        // Without transparent huge pages, the advice fails and no fault is slow.
+        let has_huge_pages = std::path::Path::new("/sys/kernel/mm/transparent_hugepage").exists();
+        for block in blocks.iter().filter(|_| has_huge_pages) {
+            let start = block.as_ptr().addr() + get_slot_offsets(block.as_ptr()).start;
+            let range = format!("{start:08x}-{:08x} ", start + BLOCK_BYTES);
+            assert!(maps.lines().any(|line| line.starts_with(&range)), "{range} is not in {maps}");
+        }
     }
 
     #[test]

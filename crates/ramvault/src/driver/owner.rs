@@ -22,6 +22,7 @@ use super::offers::Offers;
 use super::ownership::OwnershipWatch;
 use super::{Driver, mailbox};
 use crate::Error;
+use crate::heap::HeapGuard;
 use crate::metrics::Metrics;
 
 /// Bounds how long a flood of calls keeps the thread from its sockets.
@@ -93,7 +94,7 @@ impl Owner {
 
     /// Serves until the volume is closed or a thread fails, and leaves no call unanswered.
     pub fn run(mut self, inputs: mailbox::Receiver<Input>, mut arrays: impl Arrays) {
-        let driver = Arc::clone(&self.driver);
+        let (driver, heap_guard) = (Arc::clone(&self.driver), HeapGuard::new());
         // The state is only dropped after a panic, which a caller's waker can cause too.
         let has_failed = catch_unwind(AssertUnwindSafe(|| self.serve(&inputs, &mut arrays))).is_err();
         driver.has_thread_failed.store(has_failed, SeqCst);
@@ -105,6 +106,7 @@ impl Owner {
         let close_senders = mem::take(&mut self.close.senders);
         // Wipes the cached sectors. An operation that is still open ends with an unknown outcome.
         drop(self);
+        drop(heap_guard);
         let closes = close_senders.into_iter().map(|sender| Input::Close(CloseOptions::default(), sender));
         for input in inputs.close().into_iter().chain(closes) {
             driver.answer_after_exit(input);
