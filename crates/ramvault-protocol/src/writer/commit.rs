@@ -102,6 +102,7 @@ impl ArrayWriter {
             self.log.commit = self.log.commit.next();
             let index = self.log.find_index(self.log.commit).expect("the tail holds every uncommitted entry");
             let entry = &self.log.tail[index];
+            self.round_trip.add_quorum_sample(self.now.saturating_sub(entry.creation_time));
             self.log.uncommitted_weight -= entry.weight;
             self.log.uncommitted_body_count -= entry.source.count_bodies();
             self.log.committed_weight += entry.weight;

@@ -20,7 +20,8 @@ pub struct WriterConfig {
     pub min_spare_delay: Duration,
     /// New writes wait, and so share an entry, while this many entries are uncommitted. A full entry never waits.
     /// Reads share a request in the same way. Writes also wait until they are `2 / max_open_entries` of the
-    /// uncommitted bodies, or half, which spreads the entries over the round trip.
+    /// uncommitted bodies, or half, which spreads the entries over the round trip. A path that takes 3 ms or more
+    /// without queues raises the limit for writes, up to fourfold.
     pub max_open_entries: usize,
     /// The longest that a commit waits for another message to carry it to the members. It waits at least half of that.
     pub notice_delay: Duration,

@@ -10,6 +10,8 @@ use crate::{Slot, SlotSet, Timestamp, Version};
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 /// A member that trails the fastest one by more has had an outage, which says nothing about the path.
 const MAX_SAMPLE_LAG: Duration = Duration::from_millis(250);
+/// With this many sends per round trip, the mean wait for the next is 6% of it.
+const MAX_SENDS_PER_ROUND_TRIP: u32 = 8;
 
 /// What one member has been sent and has acknowledged, all in the current segment.
 #[derive(Clone, Default)]
@@ -92,9 +94,24 @@ impl Link {
 pub(super) struct RoundTrip {
     pub average: Duration,
     newest_stamp: u64,
+    /// The shortest time that a quorum has taken to answer.
+    min_quorum_latency: Option<Duration>,
 }
 
 impl RoundTrip {
+    pub fn add_quorum_sample(&mut self, latency: Duration) {
+        self.min_quorum_latency = Some(self.min_quorum_latency.unwrap_or(latency).min(latency));
+    }
+
+    /// Returns how many sends, `min_interval` apart, fit into a round trip without queues. A queue lowers the count in
+    /// proportion, because a saturated link needs large messages (`journal/update-latency.md`).
+    pub fn count_sends(&self, min_interval: Duration) -> u32 {
+        let Some(latency) = self.min_quorum_latency else { return 1 };
+        let unqueued_share = latency.div_duration_f32(self.average).min(1.0);
+        let count = (latency.div_duration_f32(min_interval) * unqueued_share) as u32;
+        count.clamp(1, MAX_SENDS_PER_ROUND_TRIP)
+    }
+
     pub fn add_sample(&mut self, now: Timestamp, stamp: u64) {
         // A member that resumes answers its whole backlog, and even capped samples would compound.
         self.newest_stamp = self.newest_stamp.max(stamp);

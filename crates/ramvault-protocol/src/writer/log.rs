@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::RngExt;
 
@@ -9,10 +10,12 @@ use super::ArrayWriter;
 use super::encoder::{EncodeJob, EncodedEntry};
 use super::link::Link;
 use crate::array_interface::ArrayWrites;
-use crate::{Cap, Plaintext, SectorIndex, Version};
+use crate::{Cap, Plaintext, SectorIndex, Timestamp, Version};
 
 /// An entry may always start once it has this fraction of the uncommitted bodies (`journal/relay.md`).
 const MIN_SIZE_RATIO: usize = 2;
+/// A long path has more open entries than `max_open_entries`, but no more than one per this time.
+const MIN_ENTRY_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) type SectorWrite = (SectorIndex, Option<Plaintext>);
 
@@ -43,6 +46,7 @@ pub(super) struct LogEntry {
     pub last_write_token: Option<u64>,
     /// Only a message with at least this stamp was sent after the submission of the writes.
     pub stamp: u64,
+    pub creation_time: Timestamp,
 }
 
 impl LogEntry {
@@ -61,6 +65,8 @@ pub(super) struct Log {
     /// The newest entries, ending at `assigned`. It includes every uncommitted one.
     pub tail: VecDeque<LogEntry>,
     pub assigned: Version,
+    /// `assigned` at the last flush.
+    pub flushed: Version,
     pub commit: Version,
     pub stable: Version,
     /// The stripes through this version have been dropped.
@@ -122,6 +128,16 @@ impl Log {
         self.released = self.released.min(self.commit);
     }
 
+    /// Whether this flush will send an entry for the first time.
+    pub fn has_unsent_entry(&self) -> bool {
+        self.flushed < self.assigned
+    }
+
+    /// Whether writes wait for an entry, or for its encoding.
+    pub fn has_pending_writes(&self) -> bool {
+        !self.queue.is_empty() || !self.encoding.is_empty()
+    }
+
     fn get_last_created(&self) -> Version {
         Version(self.assigned.0 + self.encoding.len() as u64)
     }
@@ -146,6 +162,7 @@ impl ArrayWriter {
             return;
         }
         let is_paused = self.is_spare_memory_full();
+        let max_open_count = self.get_max_open_entries();
         while let Some(first) = self.log.queue.front().filter(|_| !is_paused || self.log.exempt_count > 0) {
             // A write larger than the window goes alone, so that a small window refuses nothing.
             let free_weight = self.config.window.saturating_sub(self.log.uncommitted_weight);
@@ -154,11 +171,10 @@ impl ArrayWriter {
             let entry_writes = self.config.limits.entry_writes;
             let is_full = Cap::EntryWrites.mark_if(self.log.has_queued_weight(entry_writes));
             // A small entry would commit right behind a large one, and the open entries would travel as one.
-            let size_ratio = (self.config.max_open_entries / 2).max(MIN_SIZE_RATIO);
+            let size_ratio = (max_open_count / 2).max(MIN_SIZE_RATIO);
             let is_small = !self.log.has_queued_weight(self.log.uncommitted_body_count.div_ceil(size_ratio));
             if Cap::WriterWindow.mark_if(!fits_window)
-                || Cap::OpenEntries
-                    .mark_if((open_count >= self.config.max_open_entries || is_small) && !is_full)
+                || Cap::OpenEntries.mark_if((open_count >= max_open_count || is_small) && !is_full)
             {
                 break;
             }
@@ -167,6 +183,12 @@ impl ArrayWriter {
                 self.log.add_encoded_entry(entry);
             }
         }
+    }
+
+    fn get_max_open_entries(&self) -> usize {
+        // The size rule keeps about half of the limit open.
+        let send_count = self.round_trip.count_sends(MIN_ENTRY_INTERVAL) as usize;
+        self.config.max_open_entries.saturating_mul(send_count.max(MIN_SIZE_RATIO)) / MIN_SIZE_RATIO
     }
 
     /// The members then get no more than if these writes had left just before the pause.
@@ -221,6 +243,7 @@ impl ArrayWriter {
             weight,
             last_write_token,
             stamp: self.last_stamp + 1,
+            creation_time: self.now,
         });
         self.log.uncommitted_weight += weight;
         self.log.uncommitted_body_count += job.count_bodies();

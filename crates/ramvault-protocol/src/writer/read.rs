@@ -7,7 +7,7 @@ use std::time::Duration;
 use ramvault_codec::{SecretBytes, StripeId};
 
 use super::headers::{decrypt_header, resolve_header};
-use super::log::SectorWrite;
+use super::log::{Log, SectorWrite};
 use super::read_window::ReadWindow;
 use super::{ArrayWriter, WriterConfig};
 use crate::backoff::{compute_backoff, find_earliest, is_due};
@@ -31,6 +31,9 @@ const SMALL_BATCH_SECTORS: usize = 4;
 
 /// While a batch has been open for this long, the link may be saturated, and no larger batch asks every member.
 const SATURATION_DELAY: Duration = Duration::from_millis(100);
+
+/// A round trip of several times this length has as many rounds of reads.
+const MIN_READ_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ReadKind {
@@ -130,14 +133,17 @@ impl Reads {
         self.batches.iter().filter(|batch| batch.retry_count == 0 && !batch.is_bulk).count()
     }
 
-    /// A partial batch waits behind `max_open_entries` others, so batches grow with the round trip.
-    fn can_start_batch(&self, config: &WriterConfig) -> bool {
+    /// A partial batch waits behind `max_open_entries` others, so batches grow with the round trip. It shares the
+    /// packets of an entry if it can, and waits for one that is coming unless no read is open.
+    fn can_start_batch(&self, config: &WriterConfig, log: &Log) -> bool {
         let Some(read) = self.queue.front() else { return false };
         let limit =
             config.limits.read_batches * if read.kind == ReadKind::Value { 1 } else { LABEL_BATCH_FACTOR };
         let is_due = || {
-            self.queue.len() >= config.limits.fetch_sectors
-                || self.count_open_batches() < config.max_open_entries
+            let max_open_count = if log.has_pending_writes() { 1 } else { config.max_open_entries };
+            log.has_unsent_entry()
+                || self.queue.len() >= config.limits.fetch_sectors
+                || self.count_open_batches() < max_open_count
         };
         !Cap::ReadBatches.mark_if(self.batches.len() >= limit)
             && (read.is_bulk || (is_due() && (read.kind != ReadKind::Value || self.has_window(config))))
@@ -186,9 +192,11 @@ impl ArrayWriter {
         self.reads.copy_body = Some(copy_body);
     }
 
-    /// Returns the members' mean response time, if a read other than a bulk read is open and has not timed out.
-    pub fn get_open_read_round_trip(&self) -> Option<Duration> {
-        (self.reads.count_open_batches() > 0).then_some(self.round_trip.average)
+    /// Returns how far apart reads should be sent so that they share packets, if one other than a bulk read is open and
+    /// has not timed out.
+    pub fn get_read_interval(&self) -> Option<Duration> {
+        (self.reads.count_open_batches() > 0)
+            .then(|| self.round_trip.average / self.round_trip.count_sends(MIN_READ_INTERVAL))
     }
 
     pub(super) fn queue_read(&mut self, token: u64, sector: SectorIndex, kind: ReadKind) {
@@ -247,7 +255,7 @@ impl ArrayWriter {
             }
         }
         self.repeat_lost_requests();
-        while self.reads.can_start_batch(&self.config) {
+        while self.reads.can_start_batch(&self.config, &self.log) {
             let limit = Cap::ReadSectors.truncate(self.reads.queue.len(), self.config.limits.fetch_sectors);
             let Read { kind, is_bulk, token, .. } = self.reads.queue[0];
             let is_in_batch = |read: &&Read| {
@@ -446,6 +454,7 @@ impl ArrayWriter {
         }
         if batch.gather.has_quorum() {
             let batch = self.reads.batches.swap_remove(index);
+            self.round_trip.add_quorum_sample(self.now.saturating_sub(batch.send_time));
             if batch.kind == ReadKind::Value && !batch.is_suspect && !batch.is_bulk {
                 self.reads.progress_time = Some(self.now);
                 let limits = &self.config.limits;

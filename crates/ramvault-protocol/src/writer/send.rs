@@ -24,7 +24,7 @@ fn align_notice_time(send_time: Timestamp, delay: Duration) -> Timestamp {
 impl ArrayWriter {
     pub(super) fn send_writes(&mut self) {
         let confirmers = self.choose_voters(self.geometry.read_quorum());
-        self.send_deadline = None;
+        (self.send_deadline, self.log.flushed) = (None, self.log.assigned);
         for slot in self.record.get_occupied_slots().iter() {
             let mut deadline = self.find_send_time(slot, confirmers);
             if is_due(deadline, self.now) {

@@ -78,8 +78,8 @@ impl ArrayConnection {
         self.deadline = Timestamp::ZERO;
     }
 
-    pub fn get_open_read_round_trip(&self) -> Option<Duration> {
-        self.writer.get_open_read_round_trip()
+    pub fn get_read_interval(&self) -> Option<Duration> {
+        self.writer.get_read_interval()
     }
 
     pub fn handle_encoded_entry(&mut self, entry: EncodedEntry) {

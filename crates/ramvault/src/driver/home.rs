@@ -35,17 +35,16 @@ impl HomeThread {
             self.group.receive_messages(now);
             self.group.finish_receive(now, &mut reports);
             self.send_reports(&mut reports);
-            let mut round_trip =
-                self.group.arrays.iter().filter_map(ArrayConnection::get_open_read_round_trip).min();
+            let mut interval = self.group.arrays.iter().filter_map(ArrayConnection::get_read_interval).min();
             let mut should_stop = false;
             for input in inputs.drain(..) {
                 match input {
                     HomeInput::Commands(commands) => rounds.push_commands(commands),
-                    HomeInput::Stop => (should_stop, round_trip) = (true, None),
+                    HomeInput::Stop => (should_stop, interval) = (true, None),
                 }
             }
             let send_command = |array, command| self.group.handle_command(now, array, command);
-            let round_time = rounds.start_round_if_due(now, round_trip, send_command);
+            let round_time = rounds.start_round_if_due(now, interval, send_command);
             if should_stop {
                 return self.group.stop(now);
             }

@@ -1,11 +1,11 @@
-//! Merges the reads and writes of a home thread's arrays into one round per round trip. A round costs a packet and a
+//! Merges the reads and writes of a home thread's arrays into rounds. A round costs a packet and a
 //! wakeup for each enclave, however many arrays it serves (`journal/cold-reads.md`).
 
 use std::time::Duration;
 
 use ramvault_protocol::{ArrayCommand, Timestamp};
 
-/// A longer round trip is mostly a queue or a slow member, and its rounds are too rare to cost much.
+/// A longer interval is mostly a queue or a slow member, and its rounds are too rare to cost much.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -25,18 +25,18 @@ impl RoundQueue {
         self.commands.extend(commands);
     }
 
-    /// Passes on all commands if a round is due, and otherwise returns when it is. `round_trip` is `None` while no read
+    /// Passes on all commands if a round is due, and otherwise returns when it is. `interval` is `None` while no read
     /// awaits its answers, so a lone call never waits.
     pub fn start_round_if_due(
         &mut self,
         now: Timestamp,
-        round_trip: Option<Duration>,
+        interval: Option<Duration>,
         mut send: impl FnMut(usize, ArrayCommand),
     ) -> Timestamp {
         if self.commands.is_empty() {
             return Timestamp::MAX;
         }
-        let due_time = self.last_round_time + round_trip.unwrap_or_default().min(MAX_ROUND_INTERVAL);
+        let due_time = self.last_round_time + interval.unwrap_or_default().min(MAX_ROUND_INTERVAL);
         if now < due_time && !self.has_urgent_command {
             return due_time;
         }
@@ -53,7 +53,7 @@ mod tests {
     use super::*;
 
     const NOW: Timestamp = Duration::from_secs(1);
-    const ROUND_TRIP: Duration = Duration::from_millis(2);
+    const INTERVAL: Duration = Duration::from_millis(2);
 
     fn push_read(queue: &mut RoundQueue, array: usize) {
         queue.push_commands(vec![(array, ArrayCommand::Read { token: 0, sector: SectorIndex(0) })]);
@@ -62,10 +62,10 @@ mod tests {
     fn take_arrays(
         queue: &mut RoundQueue,
         now: Timestamp,
-        round_trip: Option<Duration>,
+        interval: Option<Duration>,
     ) -> (Timestamp, Vec<usize>) {
         let mut arrays = Vec::new();
-        (queue.start_round_if_due(now, round_trip, |array, _| arrays.push(array)), arrays)
+        (queue.start_round_if_due(now, interval, |array, _| arrays.push(array)), arrays)
     }
 
     /// Returns a queue that has started a round at `NOW`, and holds reads of the arrays 1 and 2.
@@ -74,14 +74,14 @@ mod tests {
         push_read(&mut queue, 0);
         assert_eq!(take_arrays(&mut queue, NOW, None), (Timestamp::MAX, vec![0]));
         [1, 2].into_iter().for_each(|array| push_read(&mut queue, array));
-        assert_eq!(take_arrays(&mut queue, NOW, Some(ROUND_TRIP)), (NOW + ROUND_TRIP, vec![]));
+        assert_eq!(take_arrays(&mut queue, NOW, Some(INTERVAL)), (NOW + INTERVAL, vec![]));
         queue
     }
 
     #[test]
-    fn reads_wait_until_the_open_ones_are_answered_or_a_round_trip_has_passed() {
-        for (now, round_trip) in [(NOW, None), (NOW + ROUND_TRIP, Some(ROUND_TRIP))] {
-            assert_eq!(take_arrays(&mut create_queue(), now, round_trip), (Timestamp::MAX, vec![1, 2]));
+    fn reads_wait_until_the_open_ones_are_answered_or_the_interval_has_passed() {
+        for (now, interval) in [(NOW, None), (NOW + INTERVAL, Some(INTERVAL))] {
+            assert_eq!(take_arrays(&mut create_queue(), now, interval), (Timestamp::MAX, vec![1, 2]));
         }
     }
 
@@ -95,6 +95,6 @@ mod tests {
     fn any_other_command_starts_a_round_and_overtakes_nothing() {
         let mut queue = create_queue();
         queue.push_commands(vec![(3, ArrayCommand::Stop)]);
-        assert_eq!(take_arrays(&mut queue, NOW, Some(ROUND_TRIP)), (Timestamp::MAX, vec![1, 2, 3]));
+        assert_eq!(take_arrays(&mut queue, NOW, Some(INTERVAL)), (Timestamp::MAX, vec![1, 2, 3]));
     }
 }
