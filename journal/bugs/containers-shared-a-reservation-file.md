@@ -6,6 +6,8 @@ Found by a model tester's script for reservations after a reboot, which failed b
 
 **Fix.** The name also has the inode and the creation time of the host's directory. A file counts, and is removed, only where that directory is the one at its path.
 
-**Cost.** A directory that is restored from a backup reserves nothing until its daemon starts. A deleted directory leaves a small file that no longer counts.
+**Cost.** A deleted directory leaves a small file that no longer counts.
 
-**Test.** `two_directories_at_one_path_keep_separate_files`.
+**Second fix.** A directory that was restored from a backup has another inode, and so reserved nothing until its daemon started. A file now also counts if the state file at its path is of its volume. Two containers' hosts at one path have different volumes, so they stay apart.
+
+**Tests.** `two_directories_at_one_path_keep_separate_files` and `a_second_volume_leaves_room_for_one_whose_directory_is_restored`.

@@ -10,6 +10,12 @@
 
 **Fix.** `export` applies the same check before it attaches.
 
-**Cost.** None. `export` records nothing, because a line would make every signer without backups refuse, and a directory that was only exported to is often deleted on purpose. So it still creates any directory that no signer on this machine has used.
+That fix recorded nothing, because a line would make every signer without backups refuse, and a directory that was only exported to is often deleted on purpose. So a scheduled export still wrote below the mount point.
 
-**Test.** `export_refuses_the_signers_backup_directory_if_it_is_gone`.
+**Second fix.** `export` records its directories in `credential.exports`, by the same code. No signer reads that file.
+
+**Cost.** After deleting such a directory on purpose, the operator must create it again. The error names it.
+
+**Still open.** A machine's first export to a directory reads the same for an unmounted disk as for a new one.
+
+**Tests.** `export_refuses_the_signers_backup_directory_if_it_is_gone`, `an_export_refuses_the_unmounted_disk_of_an_earlier_export`, and `the_first_export_of_a_machine_refuses_an_unmounted_disk`, which is expected to fail.

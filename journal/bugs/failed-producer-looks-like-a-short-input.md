@@ -11,3 +11,5 @@ Found by a model tester. **Open.** In `producer | ramvault write 7`, a producer 
 | Take the expected length as an option | The default stays as it is, and `producer > FILE && ramvault write 7 < FILE` already does it |
 
 **Test.** `write_stores_nothing_from_a_producer_that_fails_midway`, which is expected to fail.
+
+Newer kernels give any holder of a pidfd the exit status. That does not help: the producer can exit and be reaped before `write` has started, and nothing then links the pipe to it.

@@ -9,3 +9,17 @@ Found by a model tester. One transfer followed the last backup of the payer's vo
 **Cost.** Up to 1.3 KB of the channel's sector. The new field is last, so an existing channel reads it from its padding as unknown; that slot is unprotected until its next transfer.
 
 **Test.** `a_transfer_from_a_restored_channel_does_not_pass_for_an_earlier_one`.
+
+## Slots that release 0.4.0 decided
+
+**Cause.** The payee took an unknown transfer for a match, so the bug remained for each slot's first transfer after the upgrade.
+
+| option | verdict |
+|---|---|
+| The payee refuses a repeat that it cannot match | Every transfer whose reply was lost just before the upgrade would stay pending, although it is credited |
+| The payer marks its new requests | A payee of 0.4.0 could not parse them |
+| The payee answers with `UnmatchedReply`, and the payer accepts that only for a transfer that 0.4.0 has started | Chosen |
+
+**Cost.** 32 bytes of the channel. A transfer stays pending if a new payer starts it, a payee of 0.4.0 decides it, and the reply is lost until that payee is upgraded. A payer that still runs 0.4.0 after its restore keeps the bug.
+
+**Test.** `a_decision_of_release_4_settles_only_a_transfer_that_that_release_has_started`.

@@ -50,3 +50,4 @@ Resident reservations cannot close the gap: that memory is free from a process's
 **Limits.** A daemon of 0.4.0 saves nothing. Containers see each other's files only with a shared `$RAMVAULT_RESERVATION_DIR` and network. A deployment that was abandoned without `down` keeps its memory until its directory is deleted.
 
 **Tests.** `a_second_volume_leaves_room_for_one_that_has_no_process_after_a_reboot` and `a_volume_whose_directory_is_deleted_reserves_nothing`.
+`a_second_volume_leaves_room_for_one_in_another_container_after_a_reboot` is expected to fail. Without a process and without a shared file, the two histories above apply unchanged.

@@ -117,11 +117,13 @@ impl BackupOptions {
         BackupPolicy::Export(self.recipients.list_ids())
     }
 
-    /// Like [`prepare_directory`](Self::prepare_directory), but fails if a signer on this machine has recorded the
-    /// directory beside `credential_path` and it is gone. It records nothing.
+    /// Like [`prepare_directory`](Self::prepare_directory), but fails if a signer or an export on this machine
+    /// has recorded the directory beside `credential_path` and it is gone. An export's own record refuses no signer.
     pub fn prepare_export(&self, credential: &Credential, credential_path: &Path) -> Result<(), BackupError> {
-        Registry::new(credential, credential_path).check_directory(self)?;
-        self.prepare_directory()
+        let registry = Registry::new(credential, credential_path);
+        registry.check_directory(self)?;
+        Registry { path: credential_path.with_added_extension("exports"), ..registry }
+            .register_directory(&mut self.clone())
     }
 }
 
@@ -184,9 +186,7 @@ impl Registry {
         };
         if let Err(error) = append_entry() {
             let path = self.path.display();
-            tracing::warn!(
-                "backup: cannot write {path}, so a later signer's options may go unchecked: {error}"
-            );
+            tracing::warn!("backup: cannot write {path}, so later backup options may go unchecked: {error}");
         }
         Ok(())
     }

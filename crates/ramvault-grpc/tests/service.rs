@@ -258,6 +258,20 @@ async fn a_retry_that_may_have_timed_out_passes_no_newer_ticket() {
     }
 }
 
+/// An open bug (`journal/write-order-over-grpc.md`). The retry has no deadline, and its caller has given it up and
+/// written again. A proxy delivers the retry, and delays its cancellation.
+#[tokio::test]
+#[should_panic(expected = "the abandoned retry has undone a later write")]
+async fn a_retry_whose_cancellation_is_late_undoes_no_later_write() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let ticket = server.issue_tickets(1).await[0];
+    let version = server.write(&[create_write(1, None, b"new")]).await.unwrap();
+    let request = create_request(Some(ticket), vec![create_write(1, None, b"old")]);
+    server.get_client().write(proto::WriteRequest { may_pass_newer_tickets: true, ..request }).await.ok();
+    assert_eq!(server.read(1).await.version, Some(version), "the abandoned retry has undone a later write");
+}
+
 /// Returns the frames of a new HTTP/2 connection with one whole call of `method`.
 fn encode_call(method: &str, message: &impl prost::Message) -> Vec<u8> {
     let path = format!("/ramvault.v1.Volume/{method}");

@@ -55,7 +55,7 @@ struct ProcessEntry {
     directory_hash: Option<String>,
 }
 
-fn compute_path_hash(path: &Path) -> String {
+pub(crate) fn compute_path_hash(path: &Path) -> String {
     hex::encode(&ramvault_codec::compute_digest(path.as_os_str().as_bytes())[..8])
 }
 

@@ -10,7 +10,7 @@ use ramvault::{
 };
 use ramvault_backup::{BackupError, SignerBackupArguments, SignerSetup, export_backup};
 
-use crate::backup_loop::start_volume;
+use crate::backup_loop::{create_options, start_volume};
 use crate::support::*;
 
 #[derive(Parser)]
@@ -230,4 +230,31 @@ fn a_migration_carries_the_record_of_the_backups_to_its_target() {
         );
         attach_with_own_disk(&target, &new_key).unwrap();
     }
+}
+
+/// The disk has backups, and is then unmounted. Returns whether an export refuses it.
+fn is_unmounted_disk_refused(has_same_machine: bool) -> bool {
+    let ((cluster, volume, store), other_machine) = (start_volume(), Store::new());
+    let options = create_options(&store);
+    let prepare_export = |machine: &Store| {
+        options.prepare_export(&cluster.credential, &machine.directory.path().join("credential"))
+    };
+    prepare_export(&store).unwrap();
+    export_backup(&volume, &options, false, drop).unwrap();
+    prepare_signer(&cluster, &store, &[]).expect("an export requires no backups of a signer");
+    fs::remove_dir_all(store.get_path("")).unwrap();
+    let result = prepare_export(if has_same_machine { &store } else { &other_machine });
+    matches!(result, Err(BackupError::VanishedDirectory { .. }))
+}
+
+#[test]
+fn an_export_refuses_the_unmounted_disk_of_an_earlier_export() {
+    assert!(is_unmounted_disk_refused(true));
+}
+
+/// `journal/bugs/export-wrote-below-an-unmounted-disk.md`.
+#[test]
+#[should_panic(expected = "the export would write below the mount point")]
+fn the_first_export_of_a_machine_refuses_an_unmounted_disk() {
+    assert!(is_unmounted_disk_refused(false), "the export would write below the mount point");
 }

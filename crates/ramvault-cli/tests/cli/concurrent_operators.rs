@@ -182,10 +182,7 @@ fn restore_files_after_vote() -> (TestCluster, Vec<TestHost>) {
     (cluster, hosts)
 }
 
-/// Open bug: journal/bugs/rolled-back-disk-decides-two-layouts.md.
-#[test]
-#[should_panic(expected = "one generation has two layouts")]
-fn a_host_with_a_rolled_back_disk_does_not_vote_beside_hosts_that_missed_its_vote() {
+fn check_vote_after_snapshot(has_rebooted: bool) {
     let (cluster, mut hosts) = restore_files_after_vote();
     // A snapshot restores the inode and its change time too, so the stamp matches.
     let host_path = hosts[2].directory().get_host_path("h2");
@@ -194,9 +191,27 @@ fn a_host_with_a_rolled_back_disk_does_not_vote_beside_hosts_that_missed_its_vot
         "format_version": 1, "inode": metadata.ino(), "change_time": [metadata.ctime(), metadata.ctime_nsec()],
     });
     std::fs::write(host_path.join("votes-stamp.json"), stamp.to_string()).unwrap();
+    if has_rebooted {
+        let digest =
+            ramvault_codec::compute_digest(host_path.join("votes.json").as_os_str().as_encoded_bytes());
+        std::fs::remove_file(format!("/dev/shm/ramvault-votes-{}.json", hex::encode(&digest[..8]))).unwrap();
+    }
     hosts[2..].iter_mut().for_each(|host| host.start());
     let output = cluster.run(&["assign-standbys", "--grace-seconds=50"]);
     assert!(!output.status.success(), "one generation has two layouts");
+    assert_refusal(output, "has not recovered its votes");
+}
+
+#[test]
+fn a_host_with_a_rolled_back_file_system_does_not_vote_beside_hosts_that_missed_its_vote() {
+    check_vote_after_snapshot(false);
+}
+
+/// Open bug: journal/bugs/rolled-back-disk-decides-two-layouts.md.
+#[test]
+#[should_panic(expected = "one generation has two layouts")]
+fn a_host_with_a_rolled_back_disk_does_not_vote_beside_hosts_that_missed_its_vote() {
+    check_vote_after_snapshot(true);
 }
 
 #[test]

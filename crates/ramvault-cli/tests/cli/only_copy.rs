@@ -339,3 +339,19 @@ fn a_server_whose_standard_error_is_full_serves_and_exits() {
     server.terminate();
     assert_eq!(server.wait_for_exit(), Some(0));
 }
+
+/// Nothing but its memory has the sectors (`journal/only-copy.md`).
+#[test]
+#[should_panic(expected = "the killed server had the only copy")]
+fn the_only_copy_outlasts_a_sigkill() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    block_on(fill_home(&cluster).close()).unwrap();
+    let (server, _) = start_loaded_serve(&cluster);
+    crash_home(&cluster);
+    drop(server);
+    recover_home(&cluster);
+    match cluster.attach().read(0).wait() {
+        Err(Error::Corrupt { .. }) => panic!("the killed server had the only copy"),
+        result => _ = result.unwrap(),
+    }
+}

@@ -9,9 +9,11 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
+use ramvault_protocol::VolumeId;
 use serde::{Deserialize, Serialize};
 
 use super::compute_path_hash;
+use crate::Layout;
 use crate::files::{load_json, remove_path, save_json};
 
 /// Names another directory than `DEFAULT_DIRECTORY`, such as one that several containers share.
@@ -67,9 +69,12 @@ impl SavedReservation {
         Ok(format!("{FILE_PREFIX}{hash}-{:x}-{nanoseconds:x}.json", metadata.ino()))
     }
 
-    /// Returns false if the file at `path` is of another directory than the one that has its `state_path` here.
+    /// Returns false if the file at `path` is of another directory than the one that has its `state_path` here. A
+    /// restored directory has another inode, and the same volume.
     fn is_current(&self, path: &Path) -> bool {
         self.get_file_name().ok().is_none_or(|name| path.ends_with(name))
+            || Layout::load(&self.state_path)
+                .is_ok_and(|layout| VolumeId(layout.volume_id).to_string() == self.volume)
     }
 
     /// Returns whether no daemon will update `other`. It is this host's under another spelling of the cluster

@@ -279,3 +279,36 @@ fn a_backfill_starts_one_batch_per_interval_while_a_caller_has_an_open_operation
         simulation.read(signer, 0);
     }
 }
+
+/// An exception to the promise of atomic batches (`docs/promises.md`).
+#[test]
+#[should_panic(expected = "only a part of the batch is readable")]
+fn a_fourth_loss_keeps_all_sectors_of_a_batch_or_none() {
+    let mut simulation = Simulation::new(64, 2, 16, VolumeConfig::default());
+    let signer = simulation.attach_signer();
+    simulation.write_batch(signer, &[0, 1]);
+    simulation.run_all_arrays(signer);
+    simulation.signers[signer].has_crashed = true;
+    let (array, index) = simulation.find_cell(0);
+    simulation.seal_array(signer, array, 0, [index]);
+    assert_ne!(simulation.verify_successor().1, [0], "only a part of the batch is readable");
+}
+
+/// An exception to the same promise: the input of an update can be an open write.
+#[test]
+#[should_panic(expected = "the function saw a value that never committed")]
+fn the_function_of_an_update_sees_only_values_that_commit() {
+    let mut simulation = Simulation::new(64, 2, 16, VolumeConfig::default());
+    let signer = simulation.attach_signer();
+    simulation.commit_writes(signer, [0]);
+    simulation.write(signer, 0);
+    let update = simulation.begin_update(signer, 0);
+    let input_version = simulation.get_update_input(update).map(|value| value.version);
+    simulation.signers[signer].has_crashed = true;
+    simulation.verify_successor();
+    let version = simulation.checker.get_current_value(0).version;
+    assert!(
+        input_version.is_none_or(|input| input == version),
+        "the function saw a value that never committed"
+    );
+}

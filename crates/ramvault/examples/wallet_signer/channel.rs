@@ -4,7 +4,7 @@
 //! A slot carries one transfer at a time, and is reused only after step 3. So the payee's end needs to
 //! remember only the last decision of each slot, and any lower sequence number is a replay.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use ramvault::VolumeId;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -39,8 +39,10 @@ pub struct Channel {
     pub peer_volume_id: VolumeId,
     outgoing: [OutgoingSlot; SLOT_COUNT],
     incoming: [IncomingSlot; SLOT_COUNT],
-    /// The transfer of each incoming slot's decision. It is last, so that the zeros after an older channel are `None`.
+    /// The transfer of each incoming slot's decision. The zeros after an older channel are `None`.
     decided_transfers: [Option<Transfer>; SLOT_COUNT],
+    /// Whether each outgoing slot's transfer was started after release 0.4.0, and so needs a reply that has matched it.
+    needs_matched_reply: [bool; SLOT_COUNT],
 }
 
 impl Channel {
@@ -50,7 +52,7 @@ impl Channel {
         peer_partition: u64,
         peer_volume_id: VolumeId,
     ) -> Self {
-        let (outgoing, incoming, decided_transfers) = Default::default();
+        let (outgoing, incoming, decided_transfers, needs_matched_reply) = Default::default();
         Self {
             format_tag: FORMAT_TAG,
             key,
@@ -60,6 +62,7 @@ impl Channel {
             outgoing,
             incoming,
             decided_transfers,
+            needs_matched_reply,
         }
     }
 
@@ -79,13 +82,15 @@ impl Channel {
         let transfer = Transfer { payer: wallet, idempotency_key, payee, amount };
         if payer.find_state(payment)?.is_none() {
             payer.debit(payment)?;
-            let slot = self.outgoing.iter_mut().find(|slot| slot.pending.is_none()).ok_or_else(|| {
+            let index = self.outgoing.iter().position(|slot| slot.pending.is_none()).ok_or_else(|| {
                 LimitReached(format!(
                     "{SLOT_COUNT} transfers to partition {} are pending",
                     self.peer_partition
                 ))
             })?;
+            let slot = &mut self.outgoing[index];
             *slot = OutgoingSlot { sequence_number: slot.sequence_number + 1, pending: Some(transfer) };
+            self.needs_matched_reply[index] = true;
         }
         let request = self.list_pending().find(|request| request.transfer == transfer);
         request.map(|request| Envelope::authenticate(request, &self.key)).transpose()
@@ -103,7 +108,14 @@ impl Channel {
         ensure!(destination == self.partition, "the message is for partition {destination}");
         match message.kind {
             MessageKind::Request => self.decide_transfer(wallet, message).map(Some),
-            MessageKind::Reply { is_credited } => {
+            MessageKind::UnmatchedReply { .. }
+                if self.needs_matched_reply[usize::from(message.slot_index)] =>
+            {
+                bail!(
+                    "the reply may be for an earlier transfer, as after a restore of this volume from a backup"
+                )
+            }
+            MessageKind::Reply { is_credited } | MessageKind::UnmatchedReply { is_credited } => {
                 let payer = wallet.context("the payer does not exist")?;
                 self.settle_transfer(payer, message, is_credited).map(|()| None)
             }
@@ -129,7 +141,10 @@ impl Channel {
             decided_transfer.is_none_or(|transfer| transfer == request.transfer),
             "another transfer had this sequence number, as after a restore of the payer's volume from a backup"
         );
-        let kind = MessageKind::Reply { is_credited: slot.is_credited };
+        let kind = match decided_transfer {
+            Some(_) => MessageKind::Reply { is_credited: slot.is_credited },
+            None => MessageKind::UnmatchedReply { is_credited: slot.is_credited },
+        };
         let reply = Message { source: self.partition, destination: self.peer_partition, kind, ..request };
         Envelope::authenticate(reply, &self.key)
     }
@@ -178,6 +193,6 @@ impl Channel {
 pub fn get_wallet_index(message: &Message) -> u64 {
     match message.kind {
         MessageKind::Request => message.transfer.payee,
-        MessageKind::Reply { .. } => message.transfer.payer,
+        MessageKind::Reply { .. } | MessageKind::UnmatchedReply { .. } => message.transfer.payer,
     }
 }

@@ -18,6 +18,8 @@ pub enum MessageKind {
     Request,
     /// The payee's signer has decided, and will never decide otherwise.
     Reply { is_credited: bool },
+    /// Release 0.4.0 has decided a transfer with this sequence number, and has not recorded which one.
+    UnmatchedReply { is_credited: bool },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -232,3 +232,45 @@ fn no_wallet_in_a_partitions_own_sector_prevents_a_later_link() {
     block_on(link::link_volumes(&volumes)).unwrap();
     assert_eq!(block_on(signer.show_wallet(0)).unwrap().balance, 1);
 }
+
+/// Returns `channel` without the fields that follow those of release 0.4.0. Only its first slots may be in use.
+fn convert_to_release_4(
+    channel: &channel::Channel,
+    decided_transfer: Option<message::Transfer>,
+) -> channel::Channel {
+    let mut data = postcard::to_vec(channel).unwrap();
+    data.truncate(
+        data.len() - postcard::to_vec(&decided_transfer).unwrap().len() - (2 * channel::SLOT_COUNT - 1),
+    );
+    data.resize(SECTOR_BYTES, 0);
+    channel::Channel::decode(&data).unwrap()
+}
+
+#[test]
+fn a_decision_of_release_4_settles_only_a_transfer_that_that_release_has_started() {
+    let volume_id = Volume::new(0, 1, &FaultQueue::default()).compute_volume_id();
+    let create_channel =
+        |partition| channel::Channel::new([0; 32].into(), partition, 1 - partition, volume_id);
+    let start_transfer = |amount| {
+        let (mut channel, mut payer) = (create_channel(0), Wallet::generate(1_000).unwrap());
+        let payment = Payment { wallet: 3, idempotency_key: amount, amount, to: REMOTE_PAYEE };
+        let request = channel.start_transfer(&mut payer, &payment, 3).unwrap().unwrap();
+        (channel, payer, payment, request)
+    };
+    let (old_channel, mut payer, payment, request) = start_transfer(1);
+    let (mut payee_channel, mut payee) = (create_channel(1), Wallet::generate(0).unwrap());
+    payee_channel.handle_message(Some(&mut payee), &request).unwrap();
+    let mut payee_channel = convert_to_release_4(&payee_channel, Some(request.unverified.transfer));
+
+    // The reply was lost before the upgrade.
+    let reply = payee_channel.handle_message(Some(&mut payee), &request).unwrap().unwrap();
+    convert_to_release_4(&old_channel, None).handle_message(Some(&mut payer), &reply).unwrap();
+    assert_eq!(payer.find_state(&payment).unwrap(), Some(PaymentState::Paid { counter: 1 }));
+
+    // The payer's volume is restored from before that transfer.
+    let (mut restored_channel, mut payer, payment, request) = start_transfer(500);
+    let reply = payee_channel.handle_message(Some(&mut payee), &request).unwrap().unwrap();
+    let result = restored_channel.handle_message(Some(&mut payer), &reply);
+    assert!(result.is_err(), "the payer has confirmed a transfer that the payee has not credited");
+    assert_eq!(payer.find_state(&payment).unwrap(), Some(PaymentState::Pending));
+}

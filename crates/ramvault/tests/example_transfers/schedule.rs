@@ -158,6 +158,7 @@ impl Schedule {
                 MessageKind::Request => "request",
                 MessageKind::Reply { is_credited: true } => "credited reply",
                 MessageKind::Reply { is_credited: false } => "rejected reply",
+                MessageKind::UnmatchedReply { .. } => unreachable!("no channel is of release 0.4.0"),
             },
             Action::DeliverForged(_) => {
                 assert!(result.is_err() && !has_changed, "a signer accepted a forged message");

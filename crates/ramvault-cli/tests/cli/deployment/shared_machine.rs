@@ -188,3 +188,24 @@ fn a_volume_whose_directory_is_deleted_reserves_nothing() {
     let steps = [LIMIT_MACHINE, CREATE_FIRST_AND_REBOOT, "rm -r /run/first", CREATE_SECOND];
     run_steps(&steps, &SPARE_VOLUME).map(assert_success);
 }
+
+#[test]
+fn a_second_volume_leaves_room_for_one_whose_directory_is_restored() {
+    let restore_first = "mv /run/first /run/original && cp -a /run/original /run/first";
+    assert_second_volume_refused(
+        &[LIMIT_MACHINE, CREATE_FIRST_AND_REBOOT, restore_first, CREATE_SECOND],
+        &SPARE_VOLUME,
+    );
+}
+
+/// `journal/bugs/second-volume-overcommits-memory.md` shows that no daemon can know of it.
+#[test]
+#[should_panic(expected = "the second volume got the first one's memory")]
+fn a_second_volume_leaves_room_for_one_in_another_container_after_a_reboot() {
+    check_isolation().expect("an expected failure cannot be skipped");
+    let hide_files = "mount -t tmpfs tmpfs /dev/shm";
+    assert_second_volume_refused(
+        &[LIMIT_MACHINE, CREATE_FIRST_AND_REBOOT, hide_files, CREATE_SECOND],
+        &SPARE_VOLUME,
+    );
+}

@@ -1,5 +1,7 @@
 //! The file of a host's votes. A copy from a backup lacks the later ones, so a daemon trusts only the file that its
 //! predecessor has last written (`journal/bugs/restored-votes-decided-two-layouts.md`).
+//!
+//! A snapshot of the file system restores the file's stamp too, so a second stamp is in memory. A reboot ends that one.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -12,12 +14,22 @@ use crate::files::{find_json, load_json, save_json, save_json_with_checksum};
 
 /// The longest time from a file's last write to its rename, after which a daemon's write fails.
 const MAX_RENAME_DELAY_SECONDS: i64 = 10;
+const MEMORY_DIRECTORY: &str = "/dev/shm";
+const MEMORY_FILE_PREFIX: &str = "ramvault-votes-";
+const MAX_MEMORY_FILE_BYTES: u64 = 8192;
 
 /// Identifies one write of the file. No copy or restore can set `change_time`.
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Stamp {
     inode: u64,
     change_time: (i64, i64),
+}
+
+#[derive(Serialize, Deserialize)]
+struct MemoryStamp {
+    /// That of the votes.
+    path: PathBuf,
+    stamp: Stamp,
 }
 
 pub(super) struct VoteFile {
@@ -33,14 +45,26 @@ impl VoteFile {
     pub fn save_acceptor(&self, acceptor: &Acceptor) -> Result<()> {
         save_json_with_checksum(&self.path, acceptor, 0o600)?;
         // An outdated stamp only makes the next daemon recover.
-        if let Err(error) = self.read_stamp().and_then(|stamp| save_json(&self.stamp_path, &stamp, 0o600)) {
+        if let Err(error) = self.save_stamps() {
             tracing::warn!(error = format!("{error:#}"), "cannot save the stamp of the votes");
         }
         Ok(())
     }
 
+    fn save_stamps(&self) -> Result<()> {
+        let (path, stamp) = (std::path::absolute(&self.path)?, self.read_stamp()?);
+        save_json(&self.stamp_path, &stamp, 0o600)?;
+        save_json(&self.get_memory_stamp_path()?, &MemoryStamp { path, stamp }, 0o600)
+    }
+
+    fn get_memory_stamp_path(&self) -> Result<PathBuf> {
+        let hash = crate::reservations::compute_path_hash(&std::path::absolute(&self.path)?);
+        Ok(Path::new(MEMORY_DIRECTORY).join(format!("{MEMORY_FILE_PREFIX}{hash}.json")))
+    }
+
     /// The result is recovering unless it has every vote that the host has cast.
     pub fn load_acceptor(&self) -> Acceptor {
+        remove_stale_memory_stamps();
         let Ok(mut acceptor) = load_json::<Acceptor>(&self.path) else { return Acceptor::new_recovering() };
         if !self.is_last_write().unwrap_or(false) {
             acceptor.begin_recovery();
@@ -50,7 +74,10 @@ impl VoteFile {
 
     fn is_last_write(&self) -> Result<bool> {
         Ok(match find_json::<Stamp>(&self.stamp_path)? {
-            Some(stamp) => stamp == self.read_stamp()?,
+            Some(stamp) => {
+                let newest = find_json::<MemoryStamp>(&self.get_memory_stamp_path()?)?;
+                stamp == self.read_stamp()? && newest.is_none_or(|newest| newest.stamp == stamp)
+            }
             // Release 0.4.0 writes none. A restore keeps the time of the last write, but not that of the last change.
             None => {
                 let metadata = self.path.metadata()?;
@@ -62,6 +89,21 @@ impl VoteFile {
     fn read_stamp(&self) -> Result<Stamp> {
         let metadata = self.path.metadata()?;
         Ok(Stamp { inode: metadata.ino(), change_time: (metadata.ctime(), metadata.ctime_nsec()) })
+    }
+}
+
+/// Removes those of deleted directories.
+fn remove_stale_memory_stamps() {
+    for entry in std::fs::read_dir(MEMORY_DIRECTORY).into_iter().flatten().flatten() {
+        if entry.file_name().as_encoded_bytes().starts_with(MEMORY_FILE_PREFIX.as_bytes())
+            && entry
+                .metadata()
+                .is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_MEMORY_FILE_BYTES)
+            && load_json::<MemoryStamp>(&entry.path())
+                .is_ok_and(|other| matches!(other.path.try_exists(), Ok(false)))
+        {
+            std::fs::remove_file(entry.path()).ok();
+        }
     }
 }
 
