@@ -9,25 +9,26 @@ use std::time::{Duration, Instant};
 
 use ramvault_enclave::control::EnclaveStatus;
 use ramvault_protocol::message::MAX_FETCH_SECTORS;
-use ramvault_protocol::{Backoff, FlowLimits, FlowWindow, PrefillKind, PrefillStage, Role};
+use ramvault_protocol::{Backoff, FlowLimits, FlowWindow, PrefillKind, PrefillStage, Role, Timestamp};
 
 use super::enclave::HostedMember;
 use super::table::SlotTable;
 use crate::{ArrayLayout, ArrayRole, SlotId};
 
-/// In ranges of 128 sectors. An open one takes about 0.8 MB of buffers, which the voters of its array divide.
-const WINDOW_LIMITS: FlowLimits = FlowLimits {
-    min_size: 4,
-    initial_size: 8,
-    // 0.6 GB/s at a round trip of 20 ms.
-    max_size: 512,
-    // Half of a decoder's first timeout.
-    max_queue_delay: Duration::from_millis(50),
-};
-/// The smallest budget beside a joiner of release 0.4.0 or earlier, which reports no samples and has its own window.
-const UNSAMPLED_RANGE_COUNT: usize = 24;
-/// The limit of a stalled joiner, which is not charged to the budget.
-const STALLED_RANGE_COUNT: u32 = 2;
+/// The largest window, in ranges of 128 sectors: 0.6 GB/s at a round trip of 20 ms. An open range takes about 0.8 MB
+/// of buffers, which the voters of its array divide.
+const MAX_RANGE_COUNT: usize = 512;
+/// The smallest window for each parallel array. With fewer, most decoders' links are idle on a slow network.
+const MIN_ARRAY_RANGE_COUNT: u32 = 2;
+/// Half of a decoder's first timeout.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
+/// The ranges that keep the voters' CPUs busy on a path without delay. It is also the smallest budget beside a joiner
+/// of release 0.4.0 or earlier, which reports no samples and has its own window.
+const LOCAL_RANGE_COUNT: usize = 24;
+/// About the CPU time of one range, which is part of its lowest latency.
+const RANGE_CPU_TIME: Duration = Duration::from_millis(2);
+/// The time of one range at 3 GB/s, which is more than a joiner stores.
+const MIN_RANGE_INTERVAL: Duration = Duration::from_micros(20);
 /// How soon the host notices the end of a refill.
 pub(super) const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
 /// Each status renews the joiner's limit, which expires after 3 s.
@@ -175,7 +176,7 @@ fn divide_window(
         if free_size < 1.0 {
             break;
         } else if is_stalled {
-            limits.insert(id, STALLED_RANGE_COUNT);
+            limits.insert(id, MIN_ARRAY_RANGE_COUNT);
         } else {
             let range_limit = (share.min(free_size) / range_cost).ceil() as u32;
             free_size -= f64::from(range_limit.min(demand).max(1)) * range_cost;
@@ -203,24 +204,62 @@ struct Grant {
     status_time: Instant,
 }
 
+/// The open ranges of all joiners of a host.
+struct RepairWindow {
+    flow: FlowWindow,
+    min_size: usize,
+    min_latency: Duration,
+}
+
+impl RepairWindow {
+    fn new(policy: RepairPolicy) -> Self {
+        let min_size = MIN_ARRAY_RANGE_COUNT as usize * policy.parallel_array_count;
+        let limits = FlowLimits {
+            min_size,
+            initial_size: min_size,
+            max_size: MAX_RANGE_COUNT,
+            max_queue_delay: MAX_QUEUE_DELAY,
+        };
+        Self { flow: FlowWindow::new(limits), min_size, min_latency: Duration::MAX }
+    }
+
+    fn record_delivery(&mut self, now: Timestamp, delivery_time: Timestamp, latency: Duration, size: usize) {
+        self.min_latency = self.min_latency.min(latency);
+        // A queue that is shorter than the host's own reaction time is no congestion.
+        self.flow.record_past_delivery(now, delivery_time, latency.max(MIN_STATUS_INTERVAL), size);
+    }
+
+    /// Halves the window unless it has had a recent sample.
+    fn shrink_without_samples(&mut self, now: Timestamp) {
+        // That also starts a new round, and with rare samples none would end.
+        if self.flow.get_size() > self.min_size {
+            self.flow.record_timeout(now);
+        }
+    }
+
+    /// Busy CPUs look like a path with jitter, on which the window keeps growing. So it never exceeds what the fastest
+    /// link holds at the path's delay: further ranges would only compete with commits for a CPU.
+    fn get_size(&self) -> usize {
+        let path_size =
+            self.min_latency.saturating_sub(RANGE_CPU_TIME).div_duration_f64(MIN_RANGE_INTERVAL) as usize;
+        self.flow.get_size().min(path_size.max(LOCAL_RANGE_COUNT))
+    }
+}
+
 pub(super) struct RepairBudget {
     grants: BTreeMap<SlotId, Grant>,
-    window: FlowWindow,
+    window: RepairWindow,
     /// The origin of the window's timestamps.
     start_time: Instant,
 }
 
 impl RepairBudget {
-    pub fn new(now: Instant) -> Self {
-        Self { grants: BTreeMap::new(), window: FlowWindow::new(WINDOW_LIMITS), start_time: now }
+    pub fn new(policy: RepairPolicy, now: Instant) -> Self {
+        Self { grants: BTreeMap::new(), window: RepairWindow::new(policy), start_time: now }
     }
 
     /// Takes the samples of the joiners, also of those that have finished since the last call.
-    fn update_window(&mut self, now: Instant) {
-        if self.grants.is_empty() {
-            // The next failure may have other sources.
-            *self = Self::new(now);
-        }
+    fn collect_samples(&mut self, now: Instant) {
         let samples = self.grants.values().flat_map(|grant| {
             grant.member.take_refill_samples().into_iter().map(|sample| (sample, grant.sample_size))
         });
@@ -229,21 +268,18 @@ impl RepairBudget {
         let timestamp = now - self.start_time;
         for (RefillSample { time, latency }, size) in samples {
             let delivery_time = time.min(now).saturating_duration_since(self.start_time);
-            self.window.record_past_delivery(timestamp, delivery_time, latency, size);
-        }
-        let active_grants = self.grants.values().filter(|grant| grant.range_limit > 0);
-        if active_grants
-            .map(|grant| grant.progress_time)
-            .max()
-            .is_some_and(|time| now - time >= STALL_TIMEOUT)
-        {
-            self.window.record_timeout(timestamp);
+            self.window.record_delivery(timestamp, delivery_time, latency, size);
         }
     }
 
     /// Sends the joiners their limits, and returns when to call again, or `None` if there is no joiner.
     pub fn update_limits(&mut self, table: &SlotTable, now: Instant) -> Option<Instant> {
-        self.update_window(now);
+        let policy = table.get_repair_policy();
+        if self.grants.is_empty() {
+            // The next failure may have other sources.
+            *self = Self::new(policy, now);
+        }
+        self.collect_samples(now);
         let joiners: BTreeMap<_, _> = table.iter_joiners().map(|joiner| (joiner.id, joiner)).collect();
         self.grants.retain(|id, grant| joiners.get(id).is_some_and(|joiner| joiner.member == grant.member));
         let candidates =
@@ -291,9 +327,16 @@ impl RepairBudget {
         }
         candidates.iter_mut().for_each(|candidate| candidate.margin = margins[&candidate.id.array]);
 
+        // Ranges without samples are another host's requests. A large window here would refill the queue that the
+        // other host drains.
+        let active_grants = self.grants.values().filter(|grant| grant.range_limit > 0);
+        let idle_time = active_grants.map(|grant| now - grant.progress_time).min();
+        if idle_time.is_some_and(|time| time.is_zero() || time >= STALL_TIMEOUT) {
+            self.window.shrink_without_samples(now - self.start_time);
+        }
         let has_samples = candidates.iter().all(|candidate| joiners[&candidate.id].progress.reports_samples);
-        let window_size = self.window.get_size().max(if has_samples { 0 } else { UNSAMPLED_RANGE_COUNT });
-        let limits = divide_window(candidates, window_size, table.get_repair_policy().parallel_array_count);
+        let window_size = self.window.get_size().max(if has_samples { 0 } else { LOCAL_RANGE_COUNT });
+        let limits = divide_window(candidates, window_size, policy.parallel_array_count);
         for (id, grant) in &mut self.grants {
             let range_limit = limits.get(id).copied().unwrap_or(0);
             if grant.range_limit == 0 && range_limit > 0 {

@@ -87,7 +87,8 @@ impl Shared {
     }
 
     pub fn run_repair_budget(&self) {
-        let (mut budget, mut table) = (RepairBudget::new(Instant::now()), self.table.lock());
+        let mut table = self.table.lock();
+        let mut budget = RepairBudget::new(table.get_repair_policy(), Instant::now());
         while !self.is_stopping.load(Ordering::Relaxed) {
             let now = Instant::now();
             let deadline = budget.update_limits(&table, now).unwrap_or(now + UPDATE_INTERVAL);

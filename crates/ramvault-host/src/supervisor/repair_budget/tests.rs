@@ -72,7 +72,7 @@ fn simulate_refill(round_trip: Duration, megabytes_per_second: f64) -> (f64, Dur
         MAX_FETCH_SECTORS * ramvault_protocol::CellLayout::get_cell_bytes(ramvault::Geometry::STANDARD);
     let transfer_time = Duration::from_secs_f64(range_bytes as f64 / megabytes_per_second / 1e6);
     let (mut window, mut now, mut link_time) =
-        (FlowWindow::new(WINDOW_LIMITS), Duration::ZERO, Duration::ZERO);
+        (RepairWindow::new(RepairPolicy::SHARED), Duration::ZERO, Duration::ZERO);
     let (mut requested_counts, mut received_counts) = ([0; 64], [0; 64]);
     let (mut replies, mut queue_time) = (std::collections::VecDeque::new(), Duration::ZERO);
     while received_counts != [RANGE_COUNT; 64] {
@@ -95,7 +95,7 @@ fn simulate_refill(round_trip: Duration, megabytes_per_second: f64) -> (f64, Dur
                 break;
             }
             let (time, request_time, array) = replies.pop_front().unwrap();
-            window.record_past_delivery(decision_time, time, time - request_time, 1);
+            window.record_delivery(decision_time, time, time - request_time, 1);
             (now, received_counts[array]) = (time, received_counts[array] + 1);
         }
         now = decision_time;
@@ -113,15 +113,43 @@ fn the_budget_of_a_shared_enclave_permits_100_mb_per_second_at_a_round_trip_of_2
 }
 
 #[test]
-fn the_budget_fills_a_link_and_queues_less_than_a_ranges_own_latency() {
+fn the_budget_fills_a_link_with_a_short_queue() {
     for (round_trip_ms, link_rate) in [(2, 500.0), (10, 500.0), (2, 12.5), (40, 12.5), (10, 100.0)] {
         let round_trip = Duration::from_millis(round_trip_ms);
         let (seconds, queue_time) = simulate_refill(round_trip, link_rate);
         let context = format!("{round_trip:?}, {link_rate} MB/s: {seconds:.1} s, queue_time {queue_time:?}");
         assert!(TABLE_MEGABYTES / seconds >= 0.7 * link_rate, "{context}");
-        // The smallest window takes 18 ms of the slowest link.
-        assert!(queue_time <= (2 * round_trip).max(Duration::from_secs_f64(0.4 / link_rate)), "{context}");
+        // Twice the smallest window has 0.9 MB.
+        assert!(queue_time <= (2 * round_trip).max(Duration::from_secs_f64(0.9 / link_rate)), "{context}");
     }
+}
+
+/// Gives `window` one sample per millisecond for 2 s, and returns the time of the last.
+fn record_samples(window: &mut RepairWindow, latency: Duration) -> Timestamp {
+    let times = (1..=2000).map(|time_ms| latency + Duration::from_millis(time_ms));
+    times.inspect(|&time| window.record_delivery(time, time, latency, 16)).last().unwrap()
+}
+
+#[test]
+fn a_path_without_delay_gets_a_small_window_although_busy_cpus_keep_the_latency_high() {
+    let sizes = [1, 20].map(|min_latency_ms| {
+        let mut window = RepairWindow::new(RepairPolicy::SHARED);
+        let now = record_samples(&mut window, Duration::from_millis(20));
+        window.record_delivery(now, now, Duration::from_millis(min_latency_ms), 1);
+        window.get_size()
+    });
+    assert_eq!(sizes, [LOCAL_RANGE_COUNT, MAX_RANGE_COUNT]);
+}
+
+#[test]
+fn the_window_returns_to_its_smallest_size_without_samples() {
+    let mut window = RepairWindow::new(RepairPolicy::SHARED);
+    let now = record_samples(&mut window, Duration::from_millis(20));
+    let sizes = (0..8).map(|index| {
+        window.shrink_without_samples(now + index * Duration::from_millis(100));
+        window.get_size()
+    });
+    assert_eq!(Vec::from_iter(sizes), [512, 256, 128, 64, 32, 16, 8, 8]);
 }
 
 #[test]
@@ -149,5 +177,5 @@ fn a_stalled_joiner_makes_no_other_wait() {
 #[test]
 fn a_stalled_joiner_gets_few_ranges_of_a_large_window() {
     let stalled = WaitingJoiner { idle_time: STALL_TIMEOUT, ..create_candidate(0, -1) };
-    assert_eq!(list_limits([stalled, create_candidate(1, 0)], 100), [STALLED_RANGE_COUNT, 100]);
+    assert_eq!(list_limits([stalled, create_candidate(1, 0)], 100), [MIN_ARRAY_RANGE_COUNT, 100]);
 }
