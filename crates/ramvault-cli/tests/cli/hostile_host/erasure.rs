@@ -1,5 +1,6 @@
 //! Scans of the real processes' memory for shards that must be gone.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
@@ -164,13 +165,17 @@ fn wait_erased_leaves_no_shard_in_any_member_under_load() {
     assert!(load_round_count.into_inner() > 1, "the load did not run");
 }
 
+/// False for text, and for bytes that include the size field of a heap chunk.
+fn is_random(bytes: &[u8]) -> bool {
+    BTreeSet::from_iter(bytes).len() > 150 && !bytes.windows(5).any(|window| window == [0; 5])
+}
+
 /// Returns the shards of the cells at `version` outside the table, recognized by that version and a tag of zeros.
-fn find_provisional_shards(fixture: &Fixture, slot: u8, table_cell: &[u8], version: u64) -> Vec<Vec<u8>> {
-    let mappings = fixture.open_memory(HOME, slot).unwrap().dump_writable_memory().unwrap();
+fn find_provisional_shards(mappings: &[Vec<u8>], table_cell: &[u8], version: u64) -> Vec<Vec<u8>> {
     let is_cell = |cell: &&[u8]| {
         get_version(cell) == version
             && cell[CellLayout::TAG].iter().all(|&byte| byte == 0)
-            && cell[CellLayout::HEADER_BYTES..].iter().filter(|&&byte| byte == 0).count() < 20
+            && is_random(&cell[CellLayout::HEADER_BYTES..])
     };
     let windows = mappings.iter().flat_map(|bytes| bytes.windows(table_cell.len()).step_by(8));
     windows.filter(is_cell).map(|cell| cell[CellLayout::HEADER_BYTES..].to_vec()).collect()
@@ -204,7 +209,9 @@ fn check_rollback(late_member_margin: usize, shards_per_holder: usize) {
     let version =
         fixture.wait_for_members(HOME, &holders, |member| member.provisional_count == 1)[0].member.last.0;
     fixture.crash_signer(volume);
-    let shards = holders.map(|slot| find_provisional_shards(&fixture, slot, &table_cell, version)).concat();
+    let dumps = fixture.dump_members(HOME);
+    let shards =
+        holders.map(|slot| find_provisional_shards(&dumps[usize::from(slot)], &table_cell, version)).concat();
     assert_eq!(shards.len(), shards_per_holder * holders.len());
     assert_eq!(find_holders(&fixture, HOME, &shards), holders);
 
