@@ -17,8 +17,8 @@ const QUEUE_DELAY_RATIO: f64 = 0.5;
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
 /// The window while it drains, as a fraction of the delivery rate times the base.
 const DRAIN_RATIO: f64 = 0.5;
-/// A drain whose latency is below this fraction of the base may not have emptied the queue, and is repeated.
-const REPEATED_DRAIN_RATIO: f64 = 0.8;
+/// A latency below this fraction of the base shows that the base includes a queue. A drain is then repeated.
+const LOW_LATENCY_RATIO: f64 = 0.8;
 /// The weights of a drain's latency in the base. A rise is slower, because it may be the queue of another flow.
 const BASE_RISE_WEIGHT: f64 = 0.25;
 const BASE_FALL_WEIGHT: f64 = 0.5;
@@ -224,14 +224,16 @@ impl FlowWindow {
             path.update_jitter(latencies, median);
         }
         path.last_median = median;
+        // The first rounds may have met a transient, such as an attach.
+        if matches!(self.phase, Phase::Start) && median < path.base_latency.mul_f64(LOW_LATENCY_RATIO) {
+            path.base_latency = median;
+        }
         let is_queued = median > path.get_target_latency(limits.max_queue_delay);
         path.detect_longer_path(latencies, is_queued && size < 2.0 * limits.min_size as f64);
 
         let was_queued = std::mem::take(&mut self.was_queued);
         match &mut self.phase {
-            Phase::Drain { min_next_size, .. }
-                if median < path.base_latency.mul_f64(REPEATED_DRAIN_RATIO) =>
-            {
+            Phase::Drain { min_next_size, .. } if median < path.base_latency.mul_f64(LOW_LATENCY_RATIO) => {
                 path.update_base_latency(median);
                 *min_next_size *= DRAIN_RATIO;
                 size * DRAIN_RATIO

@@ -240,3 +240,11 @@ fn timeouts_halve_the_window_only_while_nothing_arrives() {
     });
     assert_eq!(sizes, [128, 64, 64, 32, 16, 8, 8]);
 }
+
+#[test]
+fn a_slow_first_round_does_not_cause_a_long_queue() {
+    let mut model = Model::new(1, 0);
+    model.run_path(create_path(GBIT_5, 60.0, 0.0), 0.01);
+    let report = model.run_path(create_path(GBIT_5, 2.0, 0.0), 0.5);
+    assert!(report.queue_ms < 2.0, "{report:?}");
+}
