@@ -57,6 +57,8 @@ pub(super) struct Link {
     pub awaiting_since: Option<Timestamp>,
     pub last_send_time: Timestamp,
     pub last_read_reply_time: Option<Timestamp>,
+    /// How long after the median member it answers a bulk read, as a moving average.
+    pub read_lag: Duration,
     /// Overrides the backoff.
     pub early_retry_time: Option<Timestamp>,
     pub retry_count: u32,
@@ -150,10 +152,25 @@ impl ArrayWriter {
     /// Returns `count` voters that answer promptly and have no gap, or every occupied slot if there are fewer.
     /// The lowest slots come first, because their shards need no decoding.
     pub(super) fn choose_voters(&self, count: usize) -> SlotSet {
+        self.choose_voters_within_lag(count, Duration::MAX)
+    }
+
+    /// Like `choose_voters`, but prefers those that lag by at most half a round trip. Only bulk reads keep the lags current.
+    pub(super) fn choose_bulk_voters(&self, count: usize) -> SlotSet {
+        self.choose_voters_within_lag(count, (self.round_trip.average / 2).max(self.config.min_hedge_timeout))
+    }
+
+    fn choose_voters_within_lag(&self, count: usize, max_lag: Duration) -> SlotSet {
         let timeout = self.get_hedge_timeout();
-        let responsive = self.select_slots(|link| {
+        let mut responsive = self.select_slots(|link| {
             link.is_voter && link.tally.gap.is_none() && !link.is_silent(self.now, timeout)
         });
+        let get_lag = |slot: &Slot| self.links[slot.index()].read_lag;
+        while responsive.len() > count
+            && let Some(slot) = responsive.iter().filter(|slot| get_lag(slot) > max_lag).max_by_key(get_lag)
+        {
+            responsive = responsive.difference(SlotSet::from_iter([slot]));
+        }
         if responsive.len() >= count {
             responsive.take_first(count)
         } else {

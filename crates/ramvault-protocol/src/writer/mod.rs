@@ -14,6 +14,7 @@ mod log;
 mod owner_query;
 mod probe;
 mod read;
+mod read_lag;
 mod read_window;
 mod restore_wait;
 mod send;

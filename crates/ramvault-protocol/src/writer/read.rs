@@ -8,6 +8,7 @@ use ramvault_codec::{SecretBytes, StripeId};
 
 use super::headers::{decrypt_header, resolve_header};
 use super::log::{Log, SectorWrite};
+use super::read_lag::LagMeter;
 use super::read_window::ReadWindow;
 use super::{ArrayWriter, WriterConfig};
 use crate::backoff::{compute_backoff, find_earliest, is_due};
@@ -92,6 +93,8 @@ struct ReadBatch {
     is_suspect: bool,
     /// The id of a probe is the `last_stamp` before it, and the acknowledgment of any higher stamp answers it.
     tracker: RequestTracker,
+    /// Of a bulk batch.
+    lag_meter: Option<LagMeter>,
 }
 
 impl ReadBatch {
@@ -280,7 +283,7 @@ impl ArrayWriter {
             let is_saturated = read_count > SMALL_BATCH_SECTORS
                 && self.reads.batches.iter().any(|batch| batch.send_time + SATURATION_DELAY <= self.now);
             let slots = if read_count == self.config.limits.fetch_sectors || is_bulk || is_saturated {
-                self.choose_read_quorum(is_saturated)
+                self.choose_read_quorum(is_bulk, is_saturated)
             } else {
                 self.record.get_occupied_slots()
             };
@@ -297,6 +300,7 @@ impl ArrayWriter {
                 retry_count: 0,
                 is_suspect: false,
                 tracker: RequestTracker::default(),
+                lag_meter: is_bulk.then(|| LagMeter::new(slots)),
             };
             self.ask_slots(&mut batch, slots);
             self.reads.batches.push(batch);
@@ -305,9 +309,10 @@ impl ArrayWriter {
 
     /// Like `choose_voters`. But behind a saturated link every member seems late, and their connections get unequal
     /// shares, so it takes those with the fewest unanswered sectors.
-    fn choose_read_quorum(&self, is_saturated: bool) -> SlotSet {
+    fn choose_read_quorum(&self, is_bulk: bool, is_saturated: bool) -> SlotSet {
         let count = self.geometry.read_quorum();
-        let (prompt_slots, voters) = (self.choose_voters(count), self.find_reachable_voters());
+        let prompt_slots = if is_bulk { self.choose_bulk_voters(count) } else { self.choose_voters(count) };
+        let voters = self.find_reachable_voters();
         if (prompt_slots.len() == count && !is_saturated) || voters.len() < count {
             return prompt_slots;
         }
@@ -448,6 +453,9 @@ impl ArrayWriter {
         let batch = &mut self.reads.batches[index];
         if !batch.gather.add_reply(slot, shards) {
             return;
+        }
+        if let ReadBatch { lag_meter: Some(meter), gather, .. } = batch {
+            meter.record_answers(self.now, gather.get_answered_slots(), gather.has_quorum(), &mut self.links);
         }
         if batch.retry_count <= 1 {
             self.round_trip.add_sample(self.now, request_id);

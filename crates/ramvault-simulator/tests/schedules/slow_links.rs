@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ramvault_codec::Geometry;
+use ramvault_protocol::{ArrayCommand, SectorIndex};
 use ramvault_simulator::ReadValue::Written;
 use ramvault_simulator::{Cluster, MessageKind, NodeId};
 
@@ -90,4 +91,33 @@ fn a_member_behind_a_slow_link_catches_up() {
     });
     assert!(reply_count > 0);
     script.resume_service_with(|_| Written(V2));
+}
+
+/// Runs 100 bulk reads, and returns how many asked `member`. Its answers arrive `delay` after the request.
+fn count_bulk_requests(script: &mut Script, member: NodeId, delay: Duration) -> usize {
+    let (writer, mut request_count) = (script.writer, 0);
+    for token in 0..100 {
+        let rule = script.hold_messages(move |envelope| {
+            envelope.from == member && envelope.get_kind() == MessageKind::FetchReply
+        });
+        script.submit(writer, ArrayCommand::ReadBulk { token, sectors: vec![SectorIndex(SECTOR)] });
+        script.run_for(delay);
+        for envelope in script.take_held(|_| true) {
+            request_count += 1;
+            script.deliver(envelope);
+        }
+        script.release(rule);
+        script.run_for(Duration::from_millis(10));
+    }
+    request_count
+}
+
+#[test]
+fn bulk_reads_avoid_a_member_while_it_answers_late() {
+    let mut script = Script::start();
+    let member = script.initial_members[0];
+    script.set_round_trip(Duration::from_millis(2));
+    let slow_count = count_bulk_requests(&mut script, member, Duration::from_millis(15));
+    let prompt_count = count_bulk_requests(&mut script, member, Duration::from_micros(2_100));
+    assert!(slow_count <= 15 && prompt_count >= 80, "asked {slow_count} and {prompt_count} times");
 }
