@@ -20,6 +20,8 @@ use crate::{ArrayLayout, ArrayRole, SlotId};
 const MAX_RANGE_COUNT: usize = 512;
 /// The smallest window for each parallel array. With fewer, most decoders' links are idle on a slow network.
 const MIN_ARRAY_RANGE_COUNT: u32 = 2;
+/// The lowest latency rises by this fraction with each sample, because a reply to an earlier request looks too fast.
+const MIN_LATENCY_GROWTH_DIVISOR: u32 = 256;
 /// Half of a decoder's first timeout.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// The ranges that keep the voters' CPUs busy on a path without delay. It is also the smallest budget beside a joiner
@@ -208,6 +210,7 @@ struct Grant {
 struct RepairWindow {
     flow: FlowWindow,
     min_size: usize,
+    /// The lowest of the last few hundred samples.
     min_latency: Duration,
 }
 
@@ -224,7 +227,8 @@ impl RepairWindow {
     }
 
     fn record_delivery(&mut self, now: Timestamp, delivery_time: Timestamp, latency: Duration, size: usize) {
-        self.min_latency = self.min_latency.min(latency);
+        self.min_latency =
+            self.min_latency.saturating_add(self.min_latency / MIN_LATENCY_GROWTH_DIVISOR).min(latency);
         // A queue that is shorter than the host's own reaction time is no congestion.
         self.flow.record_past_delivery(now, delivery_time, latency.max(MIN_STATUS_INTERVAL), size);
     }

@@ -124,9 +124,9 @@ fn the_budget_fills_a_link_with_a_short_queue() {
     }
 }
 
-/// Gives `window` one sample per millisecond for 2 s, and returns the time of the last.
-fn record_samples(window: &mut RepairWindow, latency: Duration) -> Timestamp {
-    let times = (1..=2000).map(|time_ms| latency + Duration::from_millis(time_ms));
+/// Gives `window` one sample per millisecond for 2 s from `start_time`, and returns the time of the last.
+fn record_samples(window: &mut RepairWindow, start_time: Timestamp, latency: Duration) -> Timestamp {
+    let times = (1..=2000).map(|time_ms| start_time + latency + Duration::from_millis(time_ms));
     times.inspect(|&time| window.record_delivery(time, time, latency, 16)).last().unwrap()
 }
 
@@ -134,7 +134,7 @@ fn record_samples(window: &mut RepairWindow, latency: Duration) -> Timestamp {
 fn a_path_without_delay_gets_a_small_window_although_busy_cpus_keep_the_latency_high() {
     let sizes = [1, 20].map(|min_latency_ms| {
         let mut window = RepairWindow::new(RepairPolicy::SHARED);
-        let now = record_samples(&mut window, Duration::from_millis(20));
+        let now = record_samples(&mut window, Timestamp::ZERO, Duration::from_millis(20));
         window.record_delivery(now, now, Duration::from_millis(min_latency_ms), 1);
         window.get_size()
     });
@@ -142,9 +142,18 @@ fn a_path_without_delay_gets_a_small_window_although_busy_cpus_keep_the_latency_
 }
 
 #[test]
+fn one_sample_that_is_too_fast_limits_the_window_only_briefly() {
+    let (mut window, latency) = (RepairWindow::new(RepairPolicy::SHARED), Duration::from_millis(20));
+    let now = record_samples(&mut window, Timestamp::ZERO, latency);
+    window.record_delivery(now, now, Duration::from_micros(400), 1);
+    record_samples(&mut window, now, latency);
+    assert_eq!(window.get_size(), MAX_RANGE_COUNT);
+}
+
+#[test]
 fn the_window_returns_to_its_smallest_size_without_samples() {
     let mut window = RepairWindow::new(RepairPolicy::SHARED);
-    let now = record_samples(&mut window, Duration::from_millis(20));
+    let now = record_samples(&mut window, Timestamp::ZERO, Duration::from_millis(20));
     let sizes = (0..8).map(|index| {
         window.shrink_without_samples(now + index * Duration::from_millis(100));
         window.get_size()
