@@ -47,4 +47,4 @@ While at most three cache members speak version 7, a probe can miss the record (
 
 ## Tests
 
-`a_signer_on_another_machine_without_backup_options_is_refused` and `a_standby_with_its_own_disk_and_a_replaced_recipient_is_refused` were expected to fail. They checked only the files, and now attach. `a_migration_carries_the_record_of_the_backups_to_its_target` and the simulator's `backup_record` schedules are new.
+`a_signer_on_another_machine_without_backup_options_is_refused` and `a_standby_with_its_own_disk_and_a_replaced_recipient_is_refused` were expected to fail. They checked only the files, and now attach. `a_migration_carries_the_record_of_the_backups_to_its_target` and the simulator's `backup_record` schedules are new. `check_backup_record_reaches_upgraded_members` replaces real members of 0.4.0 under a running signer.

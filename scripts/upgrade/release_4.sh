@@ -105,3 +105,20 @@ check_release_4_with_signer_of_release_3() {
   restore_home_in_place
   erase_volume "$new" --force
 }
+
+# The signer attaches to members that cannot keep its backup record, and keeps running while they are replaced.
+check_backup_record_reaches_upgraded_members() {
+  start_hosts "$release_4"
+  wait_until "$release_4" create --arrays 1 --sectors 64 --enclave initial-enclave
+  "$new" backup-key identity >/dev/null
+  install -D -m 0600 -t other-machine "$RAMVAULT_DIR/credential"
+  "$new" serve --socket first.socket --backup-recipient identity.pub --backup-dir backups &
+  local server_pid=$!
+  wait_until is_signer_connected "$new"
+  upgrade_hosts_and_enclaves
+  kill "$server_pid"
+  wait "$server_pid"
+  expect_refusal 'this signer would end them' timeout "$TIMEOUT_SECONDS" "$new" serve --socket second.socket \
+    --credential other-machine/credential --addresses "$RAMVAULT_DIR/addresses.json"
+  erase_volume "$new"
+}

@@ -172,9 +172,9 @@ fn a_signer_on_another_machine_without_backup_options_is_refused() {
     let options = create_volume_options(&cluster, &Store::new(), &[]);
     let signer = confirm_signer(attach_with_own_disk(&cluster, &Store::new()));
     drop(first);
+    assert_eq!(attach_signer(&cluster, &Store::new(), &[]).err(), expected);
     let standby = Volume::wait_for_takeover(&cluster.credential, &cluster.addresses, options);
     assert_eq!(block_on(standby).err(), expected);
-    assert_eq!(attach_signer(&cluster, &Store::new(), &[]).err(), expected);
     signer.write(0, b"not fenced").wait().unwrap();
     block_on(signer.close()).unwrap();
     block_on(confirm_signer(Ok(cluster.attach())).close()).unwrap();

@@ -148,11 +148,14 @@ async fn attach_volume(
         _ if arguments.standby => Volume::wait_for_takeover(credential, addresses, options).await,
         Some(cluster) => return arguments.attach.attach(cluster, credential, options).await,
         None if arguments.attach.force => Volume::attach_with_options(credential, addresses, options).await,
-        None => {
-            let result = Volume::attach_if_unused(credential, addresses, options).await;
-            return result
-                .context("cannot attach; if a signer is connected, pass --standby, or --force to fence it");
-        }
+        None => match Volume::attach_if_unused(credential, addresses, options).await {
+            Err(error) if error.is_retryable() => {
+                return Err(error).context(
+                    "cannot attach; if a signer is connected, pass --standby, or --force to fence it",
+                );
+            }
+            result => result,
+        },
     };
     result.context("cannot attach")
 }
