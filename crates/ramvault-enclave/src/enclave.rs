@@ -16,6 +16,7 @@ use crate::control::{
 use crate::lane::{Lane, LaneContext, LaneHandle, choose_lane_count};
 use crate::listener_takeover::ListenerTakeover;
 use crate::member_table::MemberTable;
+use crate::population::Populator;
 
 pub(crate) struct Enclave {
     context: Arc<LaneContext>,
@@ -26,6 +27,7 @@ pub(crate) struct Enclave {
     domain: Option<DomainId>,
     supports_join_leases: bool,
     members: MemberTable,
+    populator: Populator,
     catch_up_budget: CatchUpBudget,
     /// See [`Request::GetBootKey`].
     boot_member_key: Option<NodeKey>,
@@ -61,6 +63,7 @@ impl Enclave {
             domain: None,
             supports_join_leases: false,
             members: MemberTable::default(),
+            populator: Populator::default(),
             catch_up_budget: CatchUpBudget::default(),
             boot_member_key: None,
             lane_count: None,

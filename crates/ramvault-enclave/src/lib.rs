@@ -13,6 +13,7 @@ mod log;
 mod member_table;
 mod memory;
 mod notice;
+mod population;
 mod table;
 
 pub use event_loop::run_enclave;

@@ -12,7 +12,7 @@ use ramvault_memory::read_available_bytes;
 /// The limit on all tables of an enclave: 32 GiB, about 76 million cells of the standard geometry.
 pub const MAX_TABLE_BYTES: u64 = 32 << 30;
 /// What the lock limit must allow beyond the table and the spares, for send queues and other buffers.
-const HEAP_ALLOWANCE_BYTES: u64 = 256 << 20;
+pub(crate) const HEAP_ALLOWANCE_BYTES: u64 = 256 << 20;
 
 /// About twice the depth at which an iteration leaves fragments of shards.
 const STACK_WIPE_BYTES: usize = 64 * 1024;

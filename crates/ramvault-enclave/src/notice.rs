@@ -10,11 +10,12 @@ use rustix::event::{EventfdFlags, eventfd};
 
 use crate::control::EndCause;
 use crate::lane::LaneMember;
+use crate::population::Priority;
 
 /// The queue needs no limit: a member causes a few notices in its life, and a lane two for each burst.
 pub(crate) enum Notice {
     RoleChanged(NodeKey, Role),
-    Populate(NodeKey),
+    Populate(NodeKey, Priority),
     /// The member's lane has no trace of it left.
     Stopped(Box<LaneMember>, EndCause),
     Wiped(NodeKey, EndCause),

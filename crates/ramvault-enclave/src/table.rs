@@ -10,11 +10,8 @@ use rustix::mm::madvise;
 
 use crate::control::RequestError;
 
-const MAX_POPULATE_THREADS: usize = 3;
-const MIN_BYTES_PER_POPULATE_THREAD: usize = 256 << 20;
-const POPULATE_STACK_BYTES: usize = 64 << 10;
 /// One huge page. Each call holds the address space's lock, for which a lane's heap may wait.
-const STEP_BYTES: usize = 2 << 20;
+pub(crate) const STEP_BYTES: usize = 2 << 20;
 
 /// Dropping it wipes the cells, whatever state their member is in.
 pub(crate) struct Table {
@@ -26,7 +23,7 @@ pub(crate) struct Table {
 #[derive(Clone)]
 pub(crate) struct TableRange {
     pub(crate) address: usize,
-    byte_count: usize,
+    pub(crate) byte_count: usize,
     /// The member's own arrays with an item for each cell, which are populated with the cells.
     pub(crate) metadata_addresses: [Range<usize>; 2],
     /// A reader keeps the table mapped.
@@ -97,22 +94,13 @@ fn wipe_written_pages(bytes: &mut [u8]) {
 }
 
 impl TableRange {
-    /// Has the kernel back the table in ascending order, so that its lane takes no page faults. They otherwise take
-    /// half of a joiner's time (journal/refill.md).
-    pub(crate) fn populate_in_background(&self) {
-        let thread_count = (self.byte_count / MIN_BYTES_PER_POPULATE_THREAD).clamp(1, MAX_POPULATE_THREADS);
-        for thread_index in 0..thread_count {
-            let range = self.clone();
-            let mut offsets =
-                (0..self.byte_count).step_by(STEP_BYTES).skip(thread_index).step_by(thread_count);
-            // After any failure, the remaining pages are backed when they are first written.
-            let builder =
-                std::thread::Builder::new().name("populate".to_owned()).stack_size(POPULATE_STACK_BYTES);
-            let _ = builder.spawn(move || offsets.try_for_each(|offset| range.populate_step(offset)));
-        }
+    /// A later table can have the addresses of a dropped one.
+    pub(crate) fn is_same_table(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.is_mapped, &other.is_mapped)
     }
 
-    fn populate_step(&self, offset: usize) -> Option<()> {
+    /// Has the kernel back `STEP_BYTES` from `offset` on, and their metadata.
+    pub(crate) fn populate_step(&self, offset: usize) -> Option<()> {
         let _guard = self.is_mapped.read().ok().filter(|is_mapped| **is_mapped)?;
         let offsets = [offset, self.byte_count.min(offset + STEP_BYTES)];
         let cell_addresses = self.address..self.address + self.byte_count;

@@ -23,11 +23,11 @@ impl Enclave {
                     takeover.set_candidate(role == Role::Prefilling);
                 }
             }
-            Notice::Populate(key) => self
-                .members
-                .get_assigned(key)
-                .iter()
-                .for_each(|member| member.table_range.populate_in_background()),
+            Notice::Populate(key, priority) => {
+                if let Ok(member) = self.members.get_assigned(key) {
+                    self.populator.add_table(member.table_range.clone(), priority);
+                }
+            }
             Notice::Stopped(member, cause) => self.start_wipe(member, cause),
             Notice::Wiped(key, cause) => self.ended_members.extend(self.members.remove_member(key, cause)),
             Notice::Burst { is_active: true } => self.active_burst_count += 1,

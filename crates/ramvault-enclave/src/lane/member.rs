@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use ramvault_channel::MinReleaseOrder;
 use ramvault_protocol::{
-    ArrayId, Identity, NodeKey, Peer, Role, Segment, Service, Sessions, Slot, Timestamp,
+    ArrayId, Identity, NodeKey, Peer, Role, Segment, Service, Sessions, Slot, Timestamp, Version,
 };
 use ramvault_transport::{EndpointEvent, EndpointMut};
 
 use crate::control::{EnclaveStatus, LeaveCondition, MemberRequest, MemoryLock, RequestError, Response};
+use crate::population::Priority;
 
 /// The parts of an assignment that a running member needs.
 pub(crate) struct MemberProfile {
@@ -32,7 +33,7 @@ pub(crate) struct LaneMember {
     /// A value of `Lane::iteration_count`, and the messages that have arrived in that iteration.
     pub(super) iteration_messages: (u64, usize),
     has_client: bool,
-    has_requested_population: bool,
+    population_priority: Option<Priority>,
     reported_state: (Role, Segment),
 }
 
@@ -47,7 +48,7 @@ impl LaneMember {
             is_ready: false,
             iteration_messages: (0, 0),
             has_client: false,
-            has_requested_population: false,
+            population_priority: None,
         })
     }
 
@@ -81,13 +82,18 @@ impl LaneMember {
         }
     }
 
-    /// Returns true once, when the whole table should be backed.
-    pub(super) fn take_population_request(&mut self) -> bool {
-        let is_due = !self.has_requested_population
-            && ((self.has_client && self.profile.is_latency_critical)
-                || self.service.get_member().is_filling_written_table());
-        self.has_requested_population |= is_due;
-        is_due
+    /// Returns each priority once, when the whole table should be backed.
+    pub(super) fn take_population_request(&mut self) -> Option<Priority> {
+        let member = self.service.get_member();
+        let priority =
+            if (self.has_client && self.profile.is_latency_critical) || member.is_filling_written_table() {
+                Priority::Urgent
+            } else if member.role() == Role::Refilling && member.record().start > Version(0) {
+                Priority::Early
+            } else {
+                return None;
+            };
+        (Some(priority) > self.population_priority).then(|| *self.population_priority.insert(priority))
     }
 
     /// Queues the member's output. Returns its role if that has changed.

@@ -228,7 +228,8 @@ impl Lane {
                     return (member.deadline, Some(now + GATE_RETRY_DELAY));
                 }
                 let key = member.get_key();
-                notices.extend(member.take_population_request().then_some(Notice::Populate(key)));
+                notices
+                    .extend(member.take_population_request().map(|priority| Notice::Populate(key, priority)));
                 notices.extend(member.send_output(now, endpoint).map(|role| Notice::RoleChanged(key, role)));
                 retired_ids.extend((member.get_role() == Role::Retired).then_some(id));
                 // A member that is always due goes behind the others that are.
