@@ -7,6 +7,8 @@ use std::sync::Mutex;
 use rustix::mm::{Advice, madvise};
 
 const MAX_FREE_HEAP_BYTES: i32 = 16 << 20;
+/// Each growth waits for the address space's lock, which the threads that back the tables hold.
+const HEAP_GROWTH_BYTES: i32 = 4 << 20;
 /// A larger allocation gets its own mapping.
 const MAX_HEAP_ALLOCATION_BYTES: i32 = 1 << 20;
 /// The sizes in which `trim_heap` takes free memory. One page of each block stays resident.
@@ -25,6 +27,7 @@ pub(crate) fn configure_heap() {
         // By default each batch returns its pages to the kernel, and the next one faults them in again
         // (journal/member-storage.md). `trim_heap` returns them once the traffic has ended.
         libc::mallopt(libc::M_TRIM_THRESHOLD, MAX_FREE_HEAP_BYTES);
+        libc::mallopt(libc::M_TOP_PAD, HEAP_GROWTH_BYTES);
         libc::mallopt(libc::M_MMAP_THRESHOLD, MAX_HEAP_ALLOCATION_BYTES);
     }
 }
