@@ -11,14 +11,18 @@ use std::time::Duration;
 
 use crate::Timestamp;
 
-/// The queue delay that is allowed, as a fraction of the base.
-const QUEUE_DELAY_RATIO: f64 = 0.5;
+/// The queue delay that is allowed is twice the jitter, within these fractions of the base. A queue that fills the link
+/// between late replies adds to the latency of all other traffic.
+const MIN_QUEUE_DELAY_RATIO: f64 = 0.2;
+const MAX_QUEUE_DELAY_RATIO: f64 = 0.5;
 /// The queue delay that is allowed on any path.
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
 /// The window while it drains, as a fraction of the delivery rate times the base.
 const DRAIN_RATIO: f64 = 0.5;
-/// A latency below this fraction of the base shows that the base includes a queue. A drain is then repeated.
-const LOW_LATENCY_RATIO: f64 = 0.8;
+/// A drain whose latency is below this fraction of the base may not have emptied the queue, and is repeated.
+const REPEATED_DRAIN_RATIO: f64 = 0.8;
+/// The base is at most this multiple of any round's median. Jitter rarely lowers a median that far.
+const MAX_BASE_RATIO: f64 = 1.4;
 /// The weights of a drain's latency in the base. A rise is slower, because it may be the queue of another flow.
 const BASE_RISE_WEIGHT: f64 = 0.25;
 const BASE_FALL_WEIGHT: f64 = 0.5;
@@ -105,7 +109,9 @@ impl PathEstimate {
     }
 
     fn get_target_latency(&self, max_queue_delay: Duration) -> Duration {
-        let target = self.base_latency + self.base_latency.mul_f64(QUEUE_DELAY_RATIO).max(MIN_QUEUE_DELAY);
+        let [min_delay, max_delay] =
+            [MIN_QUEUE_DELAY_RATIO, MAX_QUEUE_DELAY_RATIO].map(|ratio| self.base_latency.mul_f64(ratio));
+        let target = self.base_latency + (2 * self.jitter).clamp(min_delay, max_delay).max(MIN_QUEUE_DELAY);
         target.min(self.min_latency.saturating_add(max_queue_delay))
     }
 
@@ -158,6 +164,13 @@ impl FlowWindow {
     pub fn get_pacing_interval(&self, amount: usize) -> Duration {
         let base_latency = self.path.as_ref().map_or(Duration::ZERO, |path| path.base_latency);
         base_latency.mul_f64(PACING_RATIO * amount as f64 / self.size)
+    }
+
+    /// Ends the doubling, which overshoots the path's capacity for a few rounds. Call when other traffic must not wait.
+    pub fn end_slow_start(&mut self) {
+        if let Phase::Start = self.phase {
+            self.phase = Phase::Growth { round_count: 0 };
+        }
     }
 
     /// Takes the reply to a request for `amount`, which was sent `latency` before `now`. Omit a repeated request,
@@ -214,7 +227,7 @@ impl FlowWindow {
         let path = self.path.get_or_insert(PathEstimate {
             base_latency: median,
             min_latency: median,
-            jitter: Duration::ZERO,
+            jitter: median / 3,
             last_median: median,
             starved_samples: None,
         });
@@ -224,16 +237,18 @@ impl FlowWindow {
             path.update_jitter(latencies, median);
         }
         path.last_median = median;
-        // The first rounds may have met a transient, such as an attach.
-        if matches!(self.phase, Phase::Start) && median < path.base_latency.mul_f64(LOW_LATENCY_RATIO) {
-            path.base_latency = median;
+        // The base may stem from a transient, such as an attach.
+        if !matches!(self.phase, Phase::Drain { .. }) {
+            path.base_latency = path.base_latency.min(median.mul_f64(MAX_BASE_RATIO));
         }
         let is_queued = median > path.get_target_latency(limits.max_queue_delay);
         path.detect_longer_path(latencies, is_queued && size < 2.0 * limits.min_size as f64);
 
         let was_queued = std::mem::take(&mut self.was_queued);
         match &mut self.phase {
-            Phase::Drain { min_next_size, .. } if median < path.base_latency.mul_f64(LOW_LATENCY_RATIO) => {
+            Phase::Drain { min_next_size, .. }
+                if median < path.base_latency.mul_f64(REPEATED_DRAIN_RATIO) =>
+            {
                 path.update_base_latency(median);
                 *min_next_size *= DRAIN_RATIO;
                 size * DRAIN_RATIO
