@@ -191,6 +191,9 @@ impl<C> VolumeState<C> {
         let batch = OpenBatch { token, array, purpose, start_time: self.now, length, open_count: length };
         self.bulk_reads.batches.push(batch);
         self.bulk_reads.advance_pacing_time(self.now, length);
+        if self.has_open_calls() {
+            self.bulk_reads.window.end_slow_start();
+        }
         self.counters.home_read_count += if array == self.layout.cache_array() { 0 } else { length as u64 };
         self.commands.push_back((array, ArrayCommand::ReadBulk { token, sectors: indexes }));
     }
