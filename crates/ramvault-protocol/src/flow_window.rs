@@ -233,7 +233,7 @@ impl FlowWindow {
         });
         path.min_latency = path.min_latency.min(latencies[0]);
         // The first two rounds of a cycle differ from their predecessors by the window's own queue.
-        if !matches!(self.phase, Phase::Drain { .. } | Phase::Growth { round_count: 0 }) {
+        if self.was_queued || !matches!(self.phase, Phase::Drain { .. } | Phase::Growth { round_count: 0 }) {
             path.update_jitter(latencies, median);
         }
         path.last_median = median;

@@ -248,3 +248,15 @@ fn a_slow_first_round_does_not_cause_a_long_queue() {
     let report = model.run_path(create_path(GBIT_5, 2.0, 0.0), 0.5);
     assert!(report.queue_ms < 2.0, "{report:?}");
 }
+
+/// Every round then exceeds the target, and only a new estimate of the jitter lets the base rise.
+#[test]
+fn the_window_recovers_when_a_smooth_path_gets_jitter() {
+    for seed in 0..20 {
+        let (mut model, path) = (Model::new(1, seed), create_path(GBIT_5, 2.0, 4.0));
+        model.run_path(create_path(GBIT_5, 2.0, 0.0), 1.0 + seed as f64 / 100.0);
+        model.run_path(path, 4.0);
+        let report = model.run_path(path, 4.0);
+        assert!(report.utilization > 0.6, "seed {seed}: {report:?}");
+    }
+}
