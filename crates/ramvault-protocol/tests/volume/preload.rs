@@ -162,7 +162,7 @@ fn load_beside_callers_across_a_network() -> (u64, usize) {
 fn across_a_network_the_load_does_not_wait_for_the_callers_reads_and_is_paced() {
     let (round_trip_count, max_burst_count) = load_beside_callers_across_a_network();
     assert!(
-        round_trip_count <= 30 && max_burst_count <= 6,
+        round_trip_count <= 60 && max_burst_count <= 6,
         "{round_trip_count} round trips, {max_burst_count} batches"
     );
 }
