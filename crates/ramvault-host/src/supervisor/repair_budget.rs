@@ -111,6 +111,8 @@ pub(super) struct RefillProgress {
     range_count: u32,
     total_range_count: u32,
     reports_samples: bool,
+    /// Whether it is a candidate, or a record lists it.
+    pub has_joined: bool,
     /// Present while the joiner is in the record and lacks ranges.
     voter_count: Option<usize>,
 }
@@ -127,6 +129,7 @@ impl RefillProgress {
         (member.role != Role::Voter).then(|| Self {
             range_count: member.refilled_range_count,
             total_range_count: member.range_count,
+            has_joined: member.role != Role::Blank,
             reports_samples: refill_samples.is_some(),
             voter_count: needs_ranges.then(|| member.likely_voters.intersection(peers.connected).len()),
         })

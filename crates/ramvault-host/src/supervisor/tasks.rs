@@ -13,13 +13,13 @@ use anyhow::{Context, Result};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ramvault_channel::ReleaseCertificate;
 
-use self::start_order::{EmptySlot, StartOrder};
+use self::start_order::{EmptySlot, SEAL_TIMEOUT, StartOrder};
 use super::discovery::{EnclaveKind, FoundEnclave};
 use super::enclave::{Enclave, HostedMember, Listener};
 use super::launcher::Launcher;
 use super::monitor::Monitor;
 use super::ports::Site;
-use super::repair_budget::{MIN_STATUS_INTERVAL, RepairBudget};
+use super::repair_budget::{Joiner, MIN_STATUS_INTERVAL, RepairBudget};
 use super::round_trips::RoundTripSurvey;
 use super::slot::{SlotState, Target};
 use super::table::SlotTable;
@@ -130,7 +130,11 @@ impl Shared {
         let due_slots: Vec<_> = (table.iter_empty_slots().filter(|slot| slot.start_time <= now))
             .map(|slot| EmptySlot { id: slot.id, is_home: slot.get_target().is_some_and(Target::is_home) })
             .collect();
-        let joining_arrays = table.iter_joiners().map(|joiner| joiner.id.array).collect();
+        let mut joining_arrays = BTreeMap::new();
+        for Joiner { id, member, progress, .. } in table.iter_joiners() {
+            let is_sealing = !progress.has_joined && member.get_uptime() < SEAL_TIMEOUT;
+            *joining_arrays.entry(id.array).or_default() |= is_sealing;
+        }
         let id = order.select_slot(
             &due_slots,
             &joining_arrays,
