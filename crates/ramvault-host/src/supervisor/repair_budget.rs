@@ -110,6 +110,8 @@ impl Joiner {
 pub(super) struct RefillProgress {
     range_count: u32,
     total_range_count: u32,
+    /// Its lane in an enclave that has two.
+    lane: u8,
     reports_samples: bool,
     /// Whether it is a candidate, or a record lists it.
     pub has_joined: bool,
@@ -119,7 +121,9 @@ pub(super) struct RefillProgress {
 
 impl RefillProgress {
     /// Returns `None` for a voter.
-    pub fn from_status(EnclaveStatus { member, peers, refill_samples, .. }: &EnclaveStatus) -> Option<Self> {
+    pub fn from_status(
+        EnclaveStatus { array_id, member, peers, refill_samples, .. }: &EnclaveStatus,
+    ) -> Option<Self> {
         // A successor waits for its share before it asks its sources, and a standby for the member's silence.
         let may_fill = member.prefill.is_some_and(|prefill| {
             prefill.kind == PrefillKind::Successor || prefill.stage > PrefillStage::Waiting
@@ -130,6 +134,7 @@ impl RefillProgress {
             range_count: member.refilled_range_count,
             total_range_count: member.range_count,
             has_joined: member.role != Role::Blank,
+            lane: ramvault_transport::get_lane(*array_id, 2),
             reports_samples: refill_samples.is_some(),
             voter_count: needs_ranges.then(|| member.likely_voters.intersection(peers.connected).len()),
         })
@@ -142,12 +147,25 @@ struct WaitingJoiner {
     /// How many more members the array can lose.
     margin: isize,
     is_home: bool,
+    lane: u8,
     /// The time for which it has had a limit above 0 and received no range.
     idle_time: Duration,
     /// The most ranges that it can keep open until its next status.
     demand: u32,
     /// See [`RepairShare::get_range_cost`].
     range_cost: f64,
+}
+
+/// Equally urgent arrays alternate between the lanes, or the parallel ones would often all wait for one thread.
+fn sort_by_urgency(candidates: &mut [WaitingJoiner]) {
+    candidates.sort_by_key(|candidate| candidate.id);
+    let (mut lane_lengths, mut positions) = (BTreeMap::new(), BTreeMap::new());
+    for &WaitingJoiner { id, margin, is_home, lane, .. } in candidates.iter() {
+        positions.entry(id.array).or_insert_with(|| {
+            *lane_lengths.entry((margin, is_home, lane)).and_modify(|length| *length += 1).or_insert(0_usize)
+        });
+    }
+    candidates.sort_by_key(|candidate| (candidate.margin, candidate.is_home, positions[&candidate.id.array]));
 }
 
 /// Returns the limits of the joiners that may refill: the most urgent ones until `window_size` is used, and the
@@ -157,7 +175,7 @@ fn divide_window(
     window_size: usize,
     parallel_array_count: usize,
 ) -> BTreeMap<SlotId, u32> {
-    candidates.sort_by_key(|candidate| (candidate.margin, candidate.is_home, candidate.id));
+    sort_by_urgency(&mut candidates);
     let (mut served_arrays, mut queue, mut advancing) = (BTreeSet::new(), Vec::new(), Vec::new());
     let (backoff, mut stall_count) = (Backoff::new(STALL_TIMEOUT, MAX_STALL_TIMEOUT), 0);
     for candidate in candidates {
@@ -318,6 +336,7 @@ impl RepairBudget {
                     id,
                     margin: geometry.loss_tolerance() as isize - down_count as isize,
                     is_home: array.role == ArrayRole::Home,
+                    lane: progress.lane,
                     idle_time: if is_active { now - grant.progress_time } else { Duration::ZERO },
                     demand: remaining_count
                         .saturating_mul(range_scale)

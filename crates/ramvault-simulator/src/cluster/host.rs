@@ -198,6 +198,12 @@ impl Cluster {
         self.call_member(id, |member, now| member.limit_refill(now, range_count));
     }
 
+    /// Like [`Self::limit_refill`], from a host whose limit replaces the joiner's own window.
+    pub fn set_refill_window(&mut self, id: NodeId, range_count: u32) {
+        self.trace(format_args!("{} refill window {range_count}", self.nodes[id.0]));
+        self.call_member(id, |member, now| member.set_refill_window(now, range_count));
+    }
+
     /// Counts the slot as down until its occupancy ends.
     pub(crate) fn declare_slot_down(&mut self, array: usize, slot: usize) {
         self.arrays[array].oracle.contest_slot(Slot(slot as u8));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ramvault_protocol::Role;
-use ramvault_simulator::{MessageKind, NodeId, ReadValue};
+use ramvault_simulator::{Cluster, MessageKind, NodeId, ReadValue};
 
 use crate::script::{SECTOR_COUNT, Script, V1, match_kind};
 
@@ -60,6 +60,65 @@ fn a_request_that_crosses_its_reply_is_not_decoded_again() {
     }
     assert_eq!(script.iter_held().count(), joiners.len());
     script.release(replies);
+    script.resume_service(ReadValue::Written(V1));
+}
+
+#[test]
+fn a_joiner_opens_its_hosts_window_at_once_and_its_own_gradually() {
+    let open_counts = [Cluster::set_refill_window, Cluster::limit_refill].map(|set_limit| {
+        let mut script = Script::start();
+        let joiner = start_waiting_joiner(&mut script, 0);
+        script.run_for(SHORT_TIME);
+        script.hold_messages(match_kind(MessageKind::Refill));
+        set_limit(&mut script, joiner, 12);
+        script.run_for(Duration::from_millis(50));
+        script.iter_held().count()
+    });
+    assert_eq!(open_counts, [12, 2]);
+}
+
+#[test]
+fn only_the_joiner_whose_request_started_a_decode_measures_its_latency() {
+    const ROUND_TRIP: Duration = Duration::from_millis(10);
+    // The second joiner's requests precede the decoders' notices, or follow them.
+    for (delay, expected_request_count) in
+        [(ROUND_TRIP / 2, 2 * SECTOR_COUNT), (ROUND_TRIP * 3 / 2, SECTOR_COUNT)]
+    {
+        let mut script = Script::start();
+        let joiners = [0, 5].map(|slot| start_waiting_joiner(&mut script, slot));
+        script.run_for(SHORT_TIME);
+        script.set_round_trip(ROUND_TRIP);
+        let requests = script.copy_messages(match_kind(MessageKind::Refill));
+        script.set_refill_window(joiners[0], SECTOR_COUNT);
+        script.run_for(delay);
+        script.set_refill_window(joiners[1], SECTOR_COUNT);
+        script.run_for(SHORT_TIME);
+        assert_eq!(script.remove_rule(requests).len(), expected_request_count as usize);
+        let samples = joiners.map(|joiner| script.get_member_memory(joiner).take_refill_samples());
+        assert_eq!(samples.each_ref().map(Vec::len), [SECTOR_COUNT as usize, 0]);
+        assert!(samples[0].iter().all(|&(_, latency)| latency >= 2 * ROUND_TRIP), "{samples:?}");
+        assert_eq!(joiners.map(|joiner| script.get_status(joiner).role), [Role::Voter; 2]);
+        script.resume_service(ReadValue::Written(V1));
+    }
+}
+
+#[test]
+fn a_joiner_requests_an_announced_range_whose_reply_was_lost() {
+    let mut script = Script::start();
+    let [first, second] = [0, 5].map(|slot| start_waiting_joiner(&mut script, slot));
+    script.run_for(SHORT_TIME);
+    let replies = script.drop_messages(move |envelope| {
+        envelope.to == second && envelope.get_kind() == MessageKind::RefillReply
+    });
+    script.set_refill_window(first, SECTOR_COUNT);
+    script.wait_until_role(first, Role::Voter);
+    script.run_for(Duration::from_millis(1));
+    script.remove_rule(replies);
+    script.set_refill_window(second, 4);
+    script.run_for(SHORT_TIME);
+    assert_eq!(script.get_status(second).refilled_range_count, 0);
+    script.run_for(2 * SHORT_TIME);
+    assert_eq!(script.get_status(second).role, Role::Voter);
     script.resume_service(ReadValue::Written(V1));
 }
 

@@ -7,6 +7,7 @@ fn create_candidate(array: usize, margin: isize) -> WaitingJoiner {
         id: SlotId { array, slot: 0 },
         margin,
         is_home: array != CACHE,
+        lane: 0,
         idle_time: Duration::ZERO,
         demand: 192,
         range_cost: 1.0,
@@ -42,6 +43,14 @@ fn the_most_urgent_array_gets_half_of_the_window_and_a_lone_one_all() {
     assert_eq!(list_limits(create_homes(), 80), [20; 4]);
     assert_eq!(list_limits(create_homes().chain([create_candidate(0, 0)]), 80), [40; 2]);
     assert_eq!(list_limits(create_homes().take(1), 80), [80]);
+}
+
+#[test]
+fn equally_urgent_arrays_of_both_lanes_refill_together() {
+    let candidates =
+        (0..8).map(|array| WaitingJoiner { lane: u8::from(array >= 5), ..create_candidate(array, 1) });
+    let limits = divide_window(candidates.collect(), 80, RepairPolicy::SHARED.parallel_array_count);
+    assert_eq!(Vec::from_iter(limits.keys().map(|id| id.array)), [0, 1, 5, 6]);
 }
 
 #[test]

@@ -126,7 +126,13 @@ mod tests {
         let slots = [EmptySlot { id: SlotId { array: 1, slot: 0 }, is_home: true }];
         let has_started = [0, 3, 5].map(|count| {
             order
-                .select_slot(&slots, &BTreeMap::from([(0, true)]), POLICY, share, now + POLICY.array_interval * count)
+                .select_slot(
+                    &slots,
+                    &BTreeMap::from([(0, true)]),
+                    POLICY,
+                    share,
+                    now + POLICY.array_interval * count,
+                )
                 .is_some()
         });
         assert_eq!(has_started, [true, false, true]);
