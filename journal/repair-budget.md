@@ -1,5 +1,7 @@
 # One repair budget per host
 
+The fixed counts below have since become [one congestion window](refill-window.md).
+
 **Problem.** Killing 3 members of all 65 arrays at 20,000 updates/s took 22 s to repair, although the work is 30 to 50 core-seconds. Five rules paced it: a refill's duration, a minimum rate,
 turns for restarts, a rate that the host derived from recent exits, and the joiner's delay window ([refill-pacing.md](refill-pacing.md)). All arrays finished together at the end, so the whole volume had no margin for the whole time.
 A replacement machine sees no exits, and had no limit at all.
