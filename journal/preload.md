@@ -1,5 +1,7 @@
 # The whole volume in the signer, by default
 
+The window described here has been replaced by the [common flow control](flow-control.md).
+
 ## Problem
 
 An update of a cold sector takes two round trips, and those updates were the slowest percent. `keep_volume_in_memory` removed one, but loaded about 40,000 sectors/s: one batch at a time, with a hashed entry of some 200 bytes for every sector.
