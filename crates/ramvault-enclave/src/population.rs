@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use ramvault_memory::read_available_bytes;
+use ramvault_transport::YieldTimer;
 
 use crate::memory::HEAP_ALLOWANCE_BYTES;
 use crate::table::{STEP_BYTES, TableRange};
@@ -81,7 +82,9 @@ impl Populator {
     }
 
     fn run_steps(&self) {
+        let mut yield_timer = YieldTimer::default();
         loop {
+            yield_timer.yield_if_due();
             let mut queue = self.lock_queue();
             let Some((range, priority, offset)) = queue.take_step() else { return queue.thread_count -= 1 };
             drop(queue);

@@ -17,6 +17,7 @@ mod socket;
 mod status;
 mod transport;
 mod verifier;
+mod yield_timer;
 
 pub use address::{Address, AddressError};
 pub use endpoint::{Endpoint, EndpointEvent, EndpointId, EndpointMut, EndpointRef};
@@ -27,3 +28,4 @@ pub use reader::{FrameReader, ReadError, ReadOutcome};
 pub use socket::{Listener, connect_socket};
 pub use status::{SlotStatus, TransportCounters, TransportStatus};
 pub use transport::{EndpointSetup, MAX_LANE_COUNT, MemberEndpoint, Transport, get_lane};
+pub use yield_timer::YieldTimer;

@@ -12,6 +12,7 @@ use memmap2::{MmapMut, MmapRaw};
 use ramvault_codec::{SecretBytes, wipe};
 use ramvault_protocol::BodyBytes;
 use ramvault_protocol::volume::Body;
+use ramvault_transport::YieldTimer;
 use rustix::mm::{Advice, madvise};
 
 use crate::SECTOR_BYTES;
@@ -126,10 +127,13 @@ fn map_block() -> Option<MmapMut> {
 }
 
 /// `MADV_POPULATE_WRITE` would hold the lock of the address space, and so stall the other threads' allocators.
-fn map_resident_block() -> Option<MmapMut> {
+fn map_resident_block(yield_timer: &mut YieldTimer) -> Option<MmapMut> {
     let mut block = map_block()?;
     let offsets = get_slot_offsets(block.as_ptr());
-    block[offsets].chunks_mut(SECTOR_BYTES).for_each(|bytes| wipe(&mut bytes[..1]));
+    for bytes in block[offsets].chunks_mut(SECTOR_BYTES) {
+        wipe(&mut bytes[..1]);
+        yield_timer.yield_if_due();
+    }
     Some(block)
 }
 
@@ -159,8 +163,10 @@ impl UnusedMemory {
 
     fn start_prefault_thread(&mut self) {
         let (blocks, requests) = (self.resident_blocks.0.clone(), self.block_requests.1.clone());
-        let prefault_blocks =
-            move || while blocks.send(map_resident_block()).is_ok() && requests.recv().is_ok() {};
+        let prefault_blocks = move || {
+            let mut yield_timer = YieldTimer::default();
+            while blocks.send(map_resident_block(&mut yield_timer)).is_ok() && requests.recv().is_ok() {}
+        };
         let builder = std::thread::Builder::new().name("ramvault-pool".into());
         self.prefault_thread_count += usize::from(builder.spawn(prefault_blocks).is_ok());
     }

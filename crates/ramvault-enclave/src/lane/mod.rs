@@ -97,13 +97,15 @@ impl Lane {
                 // One job at a time, so that neither the host nor a flood of connections starves the members.
                 let job = may_have_job.then(|| jobs.try_recv().ok()).flatten();
                 may_have_job = job.is_some();
+                self.scheduling.yield_timer.restart();
                 self.run_iteration(now, job);
                 wipe_stack();
                 self.notices.drain(..).for_each(|notice| self.context.notices.send_notice(notice));
+                self.scheduling.yield_if_due();
             }
             // Also after a message: the same round has probably reached the next enclave on this CPU.
             if is_polling {
-                self.scheduling.yield_cpu(now);
+                self.scheduling.yield_timer.yield_cpu();
             }
         }
     }
@@ -158,6 +160,7 @@ impl Lane {
                 _ => {}
             }
             self.call_member(now, id, |member, endpoint| member.handle_event(now, event, endpoint));
+            self.scheduling.yield_if_due();
         }
     }
 

@@ -3,13 +3,10 @@
 use std::time::{Duration, Instant};
 
 use ramvault_protocol::Timestamp;
+use ramvault_transport::YieldTimer;
 
 /// The shortest time over which the traffic rate is measured.
 const RATE_WINDOW: Duration = Duration::from_millis(20);
-/// A longer yield means that a compute-bound process shares the CPU. Each yield then costs a whole time
-/// slice, while a sleeping enclave would preempt that process.
-const MAX_YIELD_TIME: Duration = Duration::from_millis(1);
-const CONTENTION_BACKOFF: Duration = Duration::from_millis(20);
 /// Above this traffic, which takes an unpaced refill, the thread is more than half busy and its pauses are
 /// short. Waking it from each would cost the senders more than it saves, unless other members fill those pauses
 /// (`journal/refill.md`).
@@ -26,12 +23,12 @@ pub(crate) struct Scheduling {
     /// The sum over the lane's members.
     pub table_bytes: u64,
     pub member_count: usize,
+    pub yield_timer: YieldTimer,
     burst_deadline: Option<Timestamp>,
     /// The traffic counter when `burst_deadline` was last set.
     burst_traffic_bytes: u64,
     polling_deadline: Timestamp,
     last_message_time: Timestamp,
-    contended_until: Timestamp,
     saturated_until: Timestamp,
     /// The time and the traffic counter at the start of the rate window.
     window_start: (Timestamp, u64),
@@ -42,11 +39,11 @@ impl Scheduling {
         Self {
             table_bytes: 0,
             member_count: 0,
+            yield_timer: YieldTimer::default(),
             burst_deadline: None,
             burst_traffic_bytes: 0,
             polling_deadline: now,
             last_message_time: now,
-            contended_until: now,
             saturated_until: now,
             window_start: (now, 0),
         }
@@ -60,17 +57,16 @@ impl Scheduling {
         }
     }
 
+    /// A sleeping lane preempts a compute-bound process on its CPU, and a polling one does not.
     pub fn is_polling(&self, now: Timestamp) -> bool {
-        now >= self.contended_until && now < self.polling_deadline.max(self.saturated_until)
+        now < self.polling_deadline.max(self.saturated_until)
+            && !self.yield_timer.is_contended(Instant::now())
     }
 
-    /// Lets the other members on this CPU poll.
-    pub fn yield_cpu(&mut self, now: Timestamp) {
-        let start = Instant::now();
-        std::thread::yield_now();
-        let elapsed = start.elapsed();
-        if elapsed > MAX_YIELD_TIME {
-            self.contended_until = now + elapsed + CONTENTION_BACKOFF;
+    /// Several members can keep a lane busy for milliseconds. A single one may be a cache array's, for which commits wait.
+    pub fn yield_if_due(&mut self) {
+        if self.member_count > 1 {
+            self.yield_timer.yield_if_due();
         }
     }
 

@@ -1,10 +1,13 @@
 //! The loop of a thread that serves some of the home arrays.
 
+use std::cell::RefCell;
 use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
 
 use ramvault_protocol::ArrayCommand;
+use ramvault_protocol::volume::Body;
+use ramvault_transport::YieldTimer;
 
 use super::array::{ArrayConnection, Reports};
 use super::group::ArrayGroup;
@@ -12,6 +15,16 @@ use super::mailbox;
 use super::network::ThreadOutput;
 use super::rounds::RoundQueue;
 use crate::body_pool::allocate_body;
+
+thread_local! {
+    static YIELD_TIMER: RefCell<YieldTimer> = RefCell::default();
+}
+
+/// A writer calls it for each sector that it has decoded, and a batch of them takes a millisecond.
+fn yield_and_allocate_body(data: &[u8]) -> Body {
+    YIELD_TIMER.with_borrow_mut(YieldTimer::yield_if_due);
+    allocate_body(data)
+}
 
 pub(super) enum HomeInput {
     Commands(Vec<(usize, ArrayCommand)>),
@@ -27,9 +40,10 @@ pub(super) struct HomeThread {
 
 impl HomeThread {
     pub fn run(mut self) {
-        self.group.arrays.iter_mut().for_each(|array| array.set_body_allocator(allocate_body));
+        self.group.arrays.iter_mut().for_each(|array| array.set_body_allocator(yield_and_allocate_body));
         let (mut inputs, mut reports, mut rounds) = (Vec::new(), Reports::default(), RoundQueue::default());
         loop {
+            YIELD_TIMER.with_borrow_mut(YieldTimer::restart);
             self.inputs.receive_messages(usize::MAX, &mut inputs);
             let now = self.clock_origin.elapsed();
             self.group.receive_messages(now);
