@@ -22,6 +22,10 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// short path, more would take the callers' CPUs before their own latency rises (`journal/kill-during-the-load.md`).
 const LATENCY_STEP: Duration = Duration::from_micros(400);
 const BATCHES_PER_LATENCY_STEP: usize = 8;
+/// For `STARTUP_DURATION`, this much of the lowest latency counts as a queue. The first calls meet the attach and each
+/// other's loads, and a larger window would keep their latency high (`journal/tail-on-one-machine.md`).
+const STARTUP_QUEUE_DELAY: Duration = Duration::from_millis(4);
+const STARTUP_DURATION: Duration = Duration::from_secs(1);
 
 /// Who gets the results of a batch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,6 +54,8 @@ pub(super) struct BulkReads {
     max_batch_length: usize,
     /// Of all batches and commits.
     min_latency: Option<Duration>,
+    /// The times of the first and the last call of `record_latency`.
+    sampling_times: Option<(Timestamp, Timestamp)>,
     /// When the next batch is due beside callers.
     pacing_time: Timestamp,
 }
@@ -68,19 +74,24 @@ impl BulkReads {
             window,
             max_batch_length,
             min_latency: None,
+            sampling_times: None,
             pacing_time: Timestamp::ZERO,
         }
     }
 
     /// Zero is no measurement.
-    pub fn record_latency(&mut self, latency: Duration) {
+    pub fn record_latency(&mut self, now: Timestamp, latency: Duration) {
+        self.sampling_times.get_or_insert((now, now)).1 = now;
         if !latency.is_zero() {
             self.min_latency = Some(self.min_latency.map_or(latency, |min_latency| min_latency.min(latency)));
         }
     }
 
     fn count_latency_steps(&self) -> usize {
-        let step_count = self.min_latency.unwrap_or_default().as_micros() / LATENCY_STEP.as_micros();
+        let is_starting = self.sampling_times.is_none_or(|(first, last)| last - first < STARTUP_DURATION);
+        let queue_delay = if is_starting { STARTUP_QUEUE_DELAY } else { Duration::ZERO };
+        let latency = self.min_latency.unwrap_or_default().saturating_sub(queue_delay);
+        let step_count = latency.as_micros() / LATENCY_STEP.as_micros();
         step_count.clamp(1, MAX_BATCH_COUNT as u128) as usize
     }
 
@@ -206,12 +217,29 @@ impl<C> VolumeState<C> {
         if open_count == 0 {
             batches.remove(position);
             window.record_delivery(self.now, self.now - start_time, length);
-            self.bulk_reads.record_latency(self.now - start_time);
+            self.bulk_reads.record_latency(self.now, self.now - start_time);
         }
         match purpose {
             BulkPurpose::Snapshot(id) => self.handle_scan_bodies(id, array, results),
             BulkPurpose::Lines => self.handle_line_results(results),
             BulkPurpose::Preload => self.handle_preload_results(array, results),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_latency_that_the_startup_explains_makes_a_path_long_only_if_it_lasts() {
+        for (later_latency, is_path_short) in [(LATENCY_STEP, true), (STARTUP_QUEUE_DELAY, false)] {
+            let mut reads = BulkReads::new(128);
+            reads.record_latency(Timestamp::ZERO, STARTUP_QUEUE_DELAY);
+            assert!(reads.is_path_short());
+            reads.record_latency(STARTUP_DURATION / 2, later_latency);
+            reads.record_latency(STARTUP_DURATION, Duration::ZERO);
+            assert_eq!(reads.is_path_short(), is_path_short);
         }
     }
 }

@@ -130,7 +130,7 @@ impl<C> VolumeState<C> {
         {
             return;
         }
-        self.bulk_reads.record_latency(self.arrays[self.layout.cache_array()].last_commit.latency);
+        self.bulk_reads.record_latency(self.now, self.arrays[self.layout.cache_array()].last_commit.latency);
         self.preload_lines();
         // On a short path the homes follow the lines, and so the callers' loads of their hot sectors, which they would delay.
         while (self.preload.untried_line_count == 0 || !self.bulk_reads.is_path_short())
