@@ -39,8 +39,9 @@ pub(crate) fn allocate_body(data: &[u8]) -> Body {
     POOL.allocate_body(data)
 }
 
-/// Returns how many bodies have been freed beyond `MAX_FREE_SLOTS` since the last call.
-pub(crate) fn take_surplus_count() -> usize {
+/// Returns the surplus slots to the system now, and returns how many there have been since the last call.
+pub(crate) fn flush_surplus() -> usize {
+    POOL.release_queued_slots();
     std::mem::take(&mut lock_mutex(&POOL.surplus).added_count)
 }
 
@@ -190,7 +191,7 @@ impl UnusedMemory {
 struct Surplus {
     slots: Vec<Slot>,
     has_thread: bool,
-    /// The slots that were added to `slots` since the last `take_surplus_count`.
+    /// The slots that were added to `slots` since the last `flush_surplus`.
     added_count: usize,
 }
 
@@ -200,6 +201,8 @@ struct BodyPool {
     free_receiver: Receiver<Slot>,
     unused: Mutex<UnusedMemory>,
     surplus: Mutex<Surplus>,
+    /// Held while slots are released.
+    release_lock: Mutex<()>,
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -214,6 +217,7 @@ impl BodyPool {
             free_receiver,
             unused: Mutex::new(UnusedMemory::new()),
             surplus: Mutex::default(),
+            release_lock: Mutex::default(),
         }
     }
 
@@ -274,10 +278,16 @@ impl BodyPool {
                 surplus.has_thread = false;
                 return;
             }
-            let slots = std::mem::take(&mut surplus.slots);
             drop(surplus);
-            Slot::release_slots(slots);
+            self.release_queued_slots();
         }
+    }
+
+    /// It also waits for a release that another thread has started.
+    fn release_queued_slots(&self) {
+        let _guard = lock_mutex(&self.release_lock);
+        let slots = std::mem::take(&mut lock_mutex(&self.surplus).slots);
+        Slot::release_slots(slots);
     }
 }
 

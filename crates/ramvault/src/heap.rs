@@ -6,15 +6,15 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::body_pool::take_surplus_count;
+use crate::body_pool::flush_surplus;
 
 /// Merging the blocks of fewer bodies takes about a millisecond.
 const MIN_FREED_BODY_COUNT: usize = 16_384;
 
 static VOLUME_COUNT: AtomicUsize = AtomicUsize::new(0);
 
-/// Drop it after the volume's bodies. The last one of the process merges the heap's free blocks. That locks each arena
-/// in turn, which would stall another volume's calls.
+/// Drop it after the volume's bodies. The last one of the process releases their slots and merges the heap's free
+/// blocks. That locks each arena in turn, which would stall another volume's calls.
 pub(crate) struct HeapGuard(());
 
 impl HeapGuard {
@@ -26,7 +26,7 @@ impl HeapGuard {
 
 impl Drop for HeapGuard {
     fn drop(&mut self) {
-        if VOLUME_COUNT.fetch_sub(1, SeqCst) == 1 && take_surplus_count() >= MIN_FREED_BODY_COUNT {
+        if VOLUME_COUNT.fetch_sub(1, SeqCst) == 1 && flush_surplus() >= MIN_FREED_BODY_COUNT {
             // SAFETY: `malloc_trim` has no preconditions.
             #[cfg(target_env = "gnu")]
             #[allow(unsafe_code)]
