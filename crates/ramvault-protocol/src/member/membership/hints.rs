@@ -23,6 +23,10 @@ impl Targets {
         Self(self.0.intersection(other.into().0))
     }
 
+    pub fn count(self) -> usize {
+        self.0.len()
+    }
+
     /// Returns `fallback` if there are fewer than `count` targets.
     pub fn require_count(self, count: usize, fallback: SlotSet) -> Self {
         Self(if self.0.len() < count { fallback } else { self.0 })

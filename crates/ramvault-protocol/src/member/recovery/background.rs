@@ -3,6 +3,7 @@
 //! An enclave answers its clients before it handles timeouts, so none of this work delays a commit or a read by more
 //! than one step.
 
+use super::refill::MAX_BATCH_RANGES;
 use crate::member::Member;
 use crate::message::Body;
 use crate::{Cap, Identity};
@@ -43,7 +44,11 @@ impl Member {
         if let Some(task_index) = self.find_decoding_gather() {
             self.continue_decode(task_index);
         } else if !self.recovery.queued_requests.is_empty() {
-            self.handle_queued_request();
+            // The gathers of a joiner's batch start in one step, so that their requests share a frame.
+            let is_refill = |(_, body): &&(Identity, Body)| matches!(body, Body::Refill { .. });
+            let batch_length =
+                self.recovery.queued_requests.iter().take(MAX_BATCH_RANGES).take_while(is_refill).count();
+            (0..batch_length.max(1)).for_each(|_| self.handle_queued_request());
         } else if self.recovery.scrub.has_unchecked_range() {
             self.check_local_tags();
         }

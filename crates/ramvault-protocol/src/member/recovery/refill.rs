@@ -33,6 +33,13 @@ const MIN_WINDOW: usize = 2;
 /// Keeps the replies in flight within the transport's queues, whatever the host configures.
 const MAX_WINDOW: u32 = 256;
 
+/// The most ranges that a joiner requests from one decoder at once. Their requests, and the decoder's own, then share
+/// their packets (`journal/bulk-cpu.md`).
+pub(super) const MAX_BATCH_RANGES: usize = 4;
+
+/// A window has at least this many batches, so that a small one still uses several decoders.
+const MIN_WINDOW_BATCHES: usize = 6;
+
 /// The most samples that wait for the host's next request for the status.
 const MAX_HOST_SAMPLES: usize = 256;
 
@@ -88,7 +95,7 @@ pub(super) struct Refill {
     done_count: u32,
     /// Every lower range is done or open.
     next_range: u32,
-    /// Those from `next_range` on are on their way at another joiner's request, and count toward the window too.
+    /// Those from `next_range` on belong to a batch or to another joiner's request, and count toward the window too.
     open_ranges: BTreeMap<u32, OpenRange>,
     /// Applies while the host has no window for all its joiners.
     window: FlowWindow,
@@ -115,11 +122,18 @@ impl Refill {
         }
     }
 
+    fn get_batch_length(&self, host_limit: Option<&HostLimit>) -> usize {
+        let max_length = if self.range_interval.is_zero() { MAX_BATCH_RANGES } else { 1 };
+        (self.get_range_limit(host_limit) / MIN_WINDOW_BATCHES).clamp(1, max_length)
+    }
+
     /// Returns when the range limit and `max_refill_rate` may allow the next range, if one remains.
     fn find_next_range_time(&self, host_limit: Option<&HostLimit>) -> Option<Timestamp> {
         if self.next_range as usize >= self.is_done.len() {
             None
-        } else if Cap::RefillWindow.mark_if(self.open_ranges.len() >= self.get_range_limit(host_limit)) {
+        } else if Cap::RefillWindow.mark_if(
+            self.open_ranges.len() + self.get_batch_length(host_limit) > self.get_range_limit(host_limit),
+        ) {
             host_limit.map(|limit| limit.lease.expiry_time())
         } else {
             Some(self.started + self.range_interval * self.next_range)
@@ -224,12 +238,21 @@ impl Member {
             .retain(|&range, open_range| range < refill.next_range || now < open_range.deadline);
         while refill.find_next_range_time(self.get_host_limit()).is_some_and(|time| time <= now) {
             // Another joiner's request may have delivered this range already.
-            if !refill.is_done[refill.next_range as usize] {
-                refill.open_ranges.entry(refill.next_range).or_insert_with(|| OpenRange::new(now));
+            let is_needed = |refill: &Refill, range| {
+                refill.is_done.get(range as usize) == Some(&false) && !refill.open_ranges.contains_key(&range)
+            };
+            if is_needed(&refill, refill.next_range) {
+                let batch = (refill.next_range..).step_by(self.list_decoders(0).count().max(1));
+                for range in batch.take(refill.get_batch_length(self.get_host_limit())) {
+                    if is_needed(&refill, range) {
+                        refill.open_ranges.insert(range, OpenRange::new(now));
+                    }
+                }
             }
             refill.next_range += 1;
         }
-        let first_needed_range = refill.open_ranges.first_key_value().map_or(0, |(&range, _)| range);
+        let first_needed_range =
+            refill.open_ranges.first_key_value().map_or(0, |(&range, _)| range.min(refill.next_range));
         // After the window has shrunk, the ranges beyond it are not requested again yet.
         let retry_count = refill.get_range_limit(self.get_host_limit()).max(MIN_WINDOW);
         let open_ranges = refill.open_ranges.iter_mut().take(retry_count);
@@ -252,7 +275,9 @@ impl Member {
                 Some(_) => open_range.silence_count = open_range.silence_count.saturating_add(1),
                 None => open_range.silence_count = 0,
             }
-            let decoder = self.choose_decoder(range, open_range.attempt_count);
+            let decoder = self
+                .list_decoders(open_range.attempt_count)
+                .take_one(range as usize + open_range.attempt_count as usize);
             open_range.decoder = self.ask_targets(decoder, &Body::Refill { range, first_needed_range });
             open_range.asked = open_range.asked.union(open_range.decoder);
             open_range.tracker = RequestTracker::new(self.create_request_id(), open_range.decoder);
@@ -320,18 +345,16 @@ impl Member {
     }
 
     /// Joiners that know the same voters choose the same decoder, which then decodes once for all.
-    fn choose_decoder(&self, range: u32, attempt_count: u32) -> Targets {
+    fn list_decoders(&self, attempt_count: u32) -> Targets {
         if let Some(sources) = self.get_prefill_sources() {
-            let responsive = self.guess_responsive_voters().intersection(sources).require_count(1, sources);
-            return responsive.take_one(range as usize + attempt_count as usize);
+            return self.guess_responsive_voters().intersection(sources).require_count(1, sources);
         }
         if self.config.refill_mode == RefillMode::Joiner {
             return SlotSet::from_iter([self.slot]).into();
         }
         let others = self.get_other_slots();
         let responsive = self.guess_responsive_voters().intersection(others).require_count(1, others);
-        let candidates = if attempt_count >= MAX_VOTER_ATTEMPTS { others.into() } else { responsive };
-        candidates.take_one(range as usize + attempt_count as usize)
+        if attempt_count >= MAX_VOTER_ATTEMPTS { others.into() } else { responsive }
     }
 
     pub(in crate::member) fn handle_refill_reply(&mut self, from: Slot, range: u32, shards: &ShardBatch) {
