@@ -28,6 +28,7 @@ mod permanent_errors;
 mod prefill;
 mod reboots;
 mod refill;
+mod refill_batches;
 mod repair_budget;
 mod replay;
 mod retired_release;
