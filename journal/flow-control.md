@@ -80,6 +80,7 @@ All together, two runs of 7 s each, with every CPU busy. The links have 1 Gbit/s
 | no delay line | 4,000 | 212, 251 | 85, 98 | 23, 18 | 15, 16 |
 
 The old load was mostly still at its lines, so its rates are those of a start. **The cost** is a p99 that is up to 1.8 times as high while the load runs. On CPUs that other programs saturate, the load now yields more, and is slower.
+With the CPUs 80% busy and no delay line, it moved 223 and 450 MB/s against 189 and 321 before, at a p99 of 12 and 7.5 ms against 14 and 8.2.
 
 ## On 13 machines
 
