@@ -34,8 +34,9 @@ mod volume_identity;
 pub use affinity::{CpuAffinity, SignerCpus};
 pub use builds::{Build, find_enclave_binary};
 pub use cluster::{
-    ArrayRecovery, Cluster, ConversionOptions, DeadMember, EraseScope, Erasure, MoveOptions, PlannedMove,
-    Progress, RebalanceOptions, RecoveryPlan, RotationReport, StandbyOptions, UpgradeOptions, VolumeOptions,
+    ArrayRecovery, Cluster, ConversionOptions, DeadMember, EraseScope, Erasure, HOLD_DRAIN_STEP, MoveOptions,
+    PlannedMove, Progress, RebalanceOptions, RecoveryPlan, RotationReport, StandbyOptions, UpgradeOptions,
+    VolumeOptions,
 };
 pub use control::ValueSignature;
 pub use deployment::{Deployment, HostConfig};

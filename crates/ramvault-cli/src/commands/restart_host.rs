@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 
 use crate::arguments::ClusterArguments;
-use crate::progress::create_step_reporter;
+use crate::progress::create_logging_reporter;
 
 const RESTART_TIMEOUT_SECONDS: u32 = 60;
 const DRAIN_TIMEOUT_SECONDS: u32 = 1800;
@@ -43,7 +43,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             name,
             arguments.margin,
             get_timeout(DRAIN_TIMEOUT_SECONDS),
-            &create_step_reporter(),
+            &create_logging_reporter(),
         )?;
         // The drain stays, or the volumes of one machine could never all be drained.
         cluster.check_other_occupants(&[&cluster.deployment().get_host(name)?.name]).with_context(|| {

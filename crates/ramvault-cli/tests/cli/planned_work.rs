@@ -18,7 +18,7 @@ use crate::support::updates::UpdateLoad;
 use crate::support::{
     ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until,
 };
-use ramvault_host::{Build, Cluster, ClusterStatus, MemberState, UpgradeOptions};
+use ramvault_host::{Build, Cluster, ClusterStatus, HOLD_DRAIN_STEP, MemberState, UpgradeOptions};
 use voter_locations::{SLOW_REFILL_RATE, create_volume_with_spare_host, start_with_spare_host};
 
 /// `create` adds the standbys in a second generation.
@@ -348,9 +348,24 @@ fn a_host_is_not_drained_while_a_process_that_it_does_not_know_has_a_slot_port()
     let listener = TcpListener::bind(address).unwrap();
     hosts[0].start();
     let drain_host = || cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]);
-    assert_refusal(drain_host(), &format!("another process listens at {address}"));
+    let output = drain_host();
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("may stay drained"), "{output:?}");
+    assert_refusal(output, &format!("another process listens at {address}"));
     drop(listener);
     assert_success(drain_host());
+}
+
+#[test]
+fn a_drain_whose_last_request_gets_no_answer_says_that_the_host_may_stay_drained() {
+    let (cluster, hosts) = start_deployment(5);
+    let hosts = std::cell::RefCell::new(hosts);
+    let kill_daemon = |step: &str, _, _| {
+        if step == HOLD_DRAIN_STEP {
+            hosts.borrow_mut()[0].kill_daemon();
+        }
+    };
+    let error = cluster.cluster().drain_host("h0", Some(0), TIMEOUT, &kill_daemon).unwrap_err();
+    assert!(error.to_string().contains("may stay drained until `--undrain`"), "{error:#}");
 }
 
 #[test]

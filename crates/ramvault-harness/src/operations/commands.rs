@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use ramvault_host::{ClusterDirectory, Layout};
+use ramvault_host::{ClusterDirectory, HOLD_DRAIN_STEP, Layout};
 
 use super::schedule::{Step, StepKind};
 use super::{OperationsTestbed, Topology};
@@ -33,7 +33,11 @@ const BINARY_COUNT: u32 = 3;
 pub(super) enum CommandOutcome {
     Succeeded,
     Interrupted,
-    Failed { message: String },
+    /// A drain was killed in its last step.
+    InterruptedDuringHold,
+    Failed {
+        message: String,
+    },
 }
 
 impl fmt::Display for CommandOutcome {
@@ -41,9 +45,17 @@ impl fmt::Display for CommandOutcome {
         match self {
             Self::Succeeded => formatter.write_str("succeeded"),
             Self::Interrupted => formatter.write_str("was killed"),
+            Self::InterruptedDuringHold => write!(formatter, "was killed while {HOLD_DRAIN_STEP}"),
             Self::Failed { message } => write!(formatter, "failed: {message}"),
         }
     }
+}
+
+fn read_message(error_file: &mut File) -> Result<String> {
+    let mut bytes = Vec::new();
+    error_file.rewind()?;
+    error_file.read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).trim_end().replace('\n', "; "))
 }
 
 impl OperationsTestbed {
@@ -94,14 +106,17 @@ impl OperationsTestbed {
         if step.kind == StepKind::Drain && outcome == CommandOutcome::Succeeded {
             self.reboot_machine(step.host_index)?;
         }
-        // A fault has hit the check that follows the drain, and the error asks for this.
-        if matches!(&outcome, CommandOutcome::Failed { message } if message.contains("stays drained until")) {
+        // A fault has hit the drain's last request or the check that follows it, and the output asks for this.
+        if outcome == CommandOutcome::InterruptedDuringHold
+            || matches!(&outcome, CommandOutcome::Failed { message } if message.contains("drained until `--undrain`"))
+        {
             let command_line = format!("restart-host {host} --undrain");
             retry_until_ok(UNDRAIN_TIMEOUT, || {
                 let mut outcomes = (0..self.operator_directories.len())
                     .map(|index| self.run_operator_command(index, &command_line, None));
                 ensure!(
-                    outcomes.any(|outcome| matches!(outcome, Ok(CommandOutcome::Succeeded))),
+                    self.list_destroyed_hosts().contains(&host)
+                        || outcomes.any(|outcome| matches!(outcome, Ok(CommandOutcome::Succeeded))),
                     "`{command_line}` fails"
                 );
                 Ok(())
@@ -152,14 +167,16 @@ impl OperationsTestbed {
                 process.kill()?;
                 process.wait()?;
                 ensure!(kill_delay.is_some(), "`{command_line}` did not end within {COMMAND_TIMEOUT:?}");
-                return Ok(CommandOutcome::Interrupted);
+                let is_holding = read_message(&mut error_file)?.contains(HOLD_DRAIN_STEP);
+                return Ok(if is_holding {
+                    CommandOutcome::InterruptedDuringHold
+                } else {
+                    CommandOutcome::Interrupted
+                });
             }
             thread::sleep(POLL_INTERVAL);
         };
-        let mut message = String::new();
-        error_file.rewind()?;
-        error_file.read_to_string(&mut message)?;
-        let message = message.trim_end().replace('\n', "; ");
+        let message = read_message(&mut error_file)?;
         match exit_status.code() {
             Some(0) => Ok(CommandOutcome::Succeeded),
             Some(1) => Ok(CommandOutcome::Failed { message }),

@@ -47,6 +47,7 @@ use ramvault::Credential;
 pub use rebalance::RebalanceOptions;
 pub use recover::{ArrayRecovery, DeadMember, RecoveryPlan};
 pub use relocate::MoveOptions;
+pub use restart::HOLD_DRAIN_STEP;
 pub use rotate::RotationReport;
 pub use standbys::StandbyOptions;
 pub use targets::PlannedMove;

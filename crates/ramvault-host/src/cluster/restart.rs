@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use super::commit::draw_backoff;
 use super::{Cluster, MoveOptions, POLL_INTERVAL, Progress, is_drained, is_reachable};
 use crate::control::{
-    ChangeRequest, DrainedHost, HostClient, HostReport, LEASE_DURATION, Request, query_hosts,
+    ChangeRequest, ChannelError, DrainedHost, HostClient, HostReport, LEASE_DURATION, Request, query_hosts,
 };
 use crate::status::Presence;
 use crate::{ClusterStatus, SlotId, SlotStatus};
@@ -23,6 +23,24 @@ const DRAIN_QUORUM_MESSAGE: &str =
 
 fn send_change<T: DeserializeOwned>(client: &HostClient, request: ChangeRequest) -> Result<T> {
     client.send_request(Request::Change(request))
+}
+
+/// The last step of a drain. If the command ends during it, the host may stay drained.
+pub const HOLD_DRAIN_STEP: &str = "holding the drain";
+
+fn hold_drain(client: &HostClient, progress: Progress) -> Result<()> {
+    progress(HOLD_DRAIN_STEP, 0, 1);
+    send_change(client, ChangeRequest::HoldDrain).map_err(|error| {
+        let is_unanswered =
+            error.chain().any(|cause| cause.is::<ChannelError>() || cause.is::<std::io::Error>());
+        match is_unanswered {
+            true => error.context(format!(
+                "host {} may stay drained until `--undrain`, but do not reboot it",
+                client.host.name
+            )),
+            false => error,
+        }
+    })
 }
 
 impl Cluster {
@@ -89,12 +107,10 @@ impl Cluster {
                 if running_count == 0 {
                     // The hold comes last, because the drain outlasts an interruption from then on.
                     let result = self.announce_reboot(client, &status);
-                    return result.and_then(|()| send_change(client, ChangeRequest::HoldDrain)).inspect_err(
-                        |_| {
-                            // The lease ends the drain if this request is lost.
-                            send_change::<()>(client, ChangeRequest::CancelDrain).ok();
-                        },
-                    );
+                    return result.and_then(|()| hold_drain(client, progress)).inspect_err(|_| {
+                        // The lease ends the drain if this request is lost.
+                        send_change::<()>(client, ChangeRequest::CancelDrain).ok();
+                    });
                 }
                 let slot_count = self.get_layout().get_host_slots(name).len();
                 progress("draining", slot_count.saturating_sub(running_count) as u64, slot_count as u64);
