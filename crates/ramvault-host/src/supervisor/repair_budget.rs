@@ -24,7 +24,7 @@ const MIN_ARRAY_RANGE_COUNT: u32 = 2;
 const MIN_LATENCY_GROWTH_DIVISOR: u32 = 256;
 /// Half of a decoder's first timeout.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
-/// The ranges that keep the voters' CPUs busy on a path without delay. It is also the smallest budget beside a joiner
+/// The ranges that keep the voters' CPUs busy on a path without delay. It is also the budget beside a joiner
 /// of release 0.4.0 or earlier, which reports no samples and has its own window.
 const LOCAL_RANGE_COUNT: usize = 24;
 /// About the CPU time of one range, which is part of its lowest latency.
@@ -74,12 +74,6 @@ impl RepairShare {
     /// A host that had no joiner in the last round gets everything.
     pub(super) fn get_fraction(self) -> f64 {
         if self.own_array_count == 0 { 1.0 } else { self.own_array_count as f64 / self.array_count as f64 }
-    }
-
-    /// Returns how much of the window one range takes. The cache array's part is not reduced, because every commit
-    /// needs all its voters meanwhile.
-    fn get_range_cost(self, role: ArrayRole) -> f64 {
-        if role == ArrayRole::Home { 1.0 / self.get_fraction() } else { 1.0 }
     }
 }
 
@@ -152,8 +146,6 @@ struct WaitingJoiner {
     idle_time: Duration,
     /// The most ranges that it can keep open until its next status.
     demand: u32,
-    /// See [`RepairShare::get_range_cost`].
-    range_cost: f64,
 }
 
 /// Equally urgent arrays alternate between the lanes, or the parallel ones would often all wait for one thread.
@@ -172,7 +164,7 @@ fn sort_by_urgency(candidates: &mut [WaitingJoiner]) {
 /// stalled ones before them. One joiner per array is enough, because its decoders serve the others too.
 fn divide_window(
     mut candidates: Vec<WaitingJoiner>,
-    window_size: usize,
+    window_size: u32,
     parallel_array_count: usize,
 ) -> BTreeMap<SlotId, u32> {
     sort_by_urgency(&mut candidates);
@@ -193,17 +185,16 @@ fn divide_window(
     // An array that is more urgent than all others gets half, so that a slow one cannot stop them.
     let urgent_count = advancing.iter().filter(|urgency| Some(*urgency) == advancing.first()).count();
     let array_count = urgent_count.max(2).min(parallel_array_count).min(advancing.len()).max(1);
-    let (share, mut free_size) = (window_size as f64 / array_count as f64, window_size as f64);
+    let (share, mut free_size) = (window_size.div_ceil(array_count as u32), window_size);
     let mut limits = BTreeMap::new();
-    for (WaitingJoiner { id, demand, range_cost, .. }, is_stalled) in queue {
-        if free_size < 1.0 {
+    for (WaitingJoiner { id, demand, .. }, is_stalled) in queue {
+        if free_size == 0 {
             break;
         } else if is_stalled {
             limits.insert(id, MIN_ARRAY_RANGE_COUNT);
         } else {
-            let range_limit = (share.min(free_size) / range_cost).ceil() as u32;
-            free_size -= f64::from(range_limit.min(demand).max(1)) * range_cost;
-            limits.insert(id, range_limit);
+            limits.insert(id, share.min(free_size));
+            free_size = free_size.saturating_sub(demand.clamp(1, share));
         }
     }
     limits
@@ -220,8 +211,8 @@ struct Grant {
     member: HostedMember,
     range_limit: u32,
     range_count: u32,
-    /// How much of the window one of its samples stands for.
-    sample_size: usize,
+    /// See [`Joiner::get_range_scale`].
+    range_scale: u32,
     /// When the joiner appeared, got a limit above 0, or last received a range under such a limit.
     progress_time: Instant,
     status_time: Instant,
@@ -262,12 +253,16 @@ impl RepairWindow {
         }
     }
 
-    /// Busy CPUs look like a path with jitter, on which the window keeps growing. So it never exceeds what the fastest
-    /// link holds at the path's delay: further ranges would only compete with commits for a CPU.
-    fn get_size(&self) -> usize {
-        let path_size =
-            self.min_latency.saturating_sub(RANGE_CPU_TIME).div_duration_f64(MIN_RANGE_INTERVAL) as usize;
-        self.flow.get_size().min(path_size.max(LOCAL_RANGE_COUNT))
+    /// Busy CPUs look like a path with jitter, on which the window keeps growing. So it never exceeds `fraction` of what
+    /// the fastest link holds at the path's delay: further ranges would only compete with commits for a CPU.
+    fn get_size(&self, fraction: f64, has_samples: bool) -> u32 {
+        let path_size = self.min_latency.saturating_sub(RANGE_CPU_TIME).div_duration_f64(MIN_RANGE_INTERVAL);
+        let scale_size = |size: usize| (size as f64 * fraction).ceil() as u32;
+        if !has_samples {
+            return scale_size(LOCAL_RANGE_COUNT);
+        }
+        scale_size((path_size as usize).clamp(LOCAL_RANGE_COUNT, MAX_RANGE_COUNT))
+            .min(self.flow.get_size() as u32)
     }
 }
 
@@ -286,7 +281,7 @@ impl RepairBudget {
     /// Takes the samples of the joiners, also of those that have finished since the last call.
     fn collect_samples(&mut self, now: Instant) {
         let samples = self.grants.values().flat_map(|grant| {
-            grant.member.take_refill_samples().into_iter().map(|sample| (sample, grant.sample_size))
+            grant.member.take_refill_samples().into_iter().map(|sample| (sample, grant.range_scale as usize))
         });
         let mut samples = Vec::from_iter(samples);
         samples.sort_by_key(|(sample, _)| sample.time);
@@ -313,7 +308,7 @@ impl RepairBudget {
                     member: member.clone(),
                     range_limit: 0,
                     range_count: 0,
-                    sample_size: 1,
+                    range_scale: 1,
                     progress_time: now,
                     status_time: now,
                 });
@@ -324,9 +319,7 @@ impl RepairBudget {
                 if received_count > 0 {
                     grant.progress_time = now;
                 }
-                let (range_scale, range_cost) =
-                    (joiner.get_range_scale(), table.repair_share.get_range_cost(array.role));
-                grant.sample_size = (f64::from(range_scale) * range_cost).round() as usize;
+                grant.range_scale = joiner.get_range_scale();
                 // The status is one interval old, in which as many ranges have probably arrived again.
                 let remaining_count =
                     progress.total_range_count.saturating_sub(progress.range_count + received_count);
@@ -339,9 +332,8 @@ impl RepairBudget {
                     lane: progress.lane,
                     idle_time: if is_active { now - grant.progress_time } else { Duration::ZERO },
                     demand: remaining_count
-                        .saturating_mul(range_scale)
+                        .saturating_mul(grant.range_scale)
                         .min(array.member_config.refill_window),
-                    range_cost,
                 })
             });
         let mut candidates: Vec<_> = candidates.collect();
@@ -361,7 +353,10 @@ impl RepairBudget {
             self.window.shrink_without_samples(now - self.start_time);
         }
         let has_samples = candidates.iter().all(|candidate| joiners[&candidate.id].progress.reports_samples);
-        let window_size = self.window.get_size().max(if has_samples { 0 } else { LOCAL_RANGE_COUNT });
+        // The cache array's part is not reduced, because every commit needs all its voters meanwhile.
+        let has_only_homes = candidates.iter().all(|candidate| candidate.is_home);
+        let fraction = if has_only_homes { table.repair_share.get_fraction() } else { 1.0 };
+        let window_size = self.window.get_size(fraction, has_samples);
         let limits = divide_window(candidates, window_size, policy.parallel_array_count);
         for (id, grant) in &mut self.grants {
             let range_limit = limits.get(id).copied().unwrap_or(0);

@@ -10,7 +10,6 @@ fn create_candidate(array: usize, margin: isize) -> WaitingJoiner {
         lane: 0,
         idle_time: Duration::ZERO,
         demand: 192,
-        range_cost: 1.0,
     }
 }
 
@@ -25,7 +24,7 @@ fn select(joiners: &[(usize, u8, isize, bool)]) -> Vec<(usize, u8)> {
 }
 
 /// Returns the limits in a shared enclave, in the order of the arrays.
-fn list_limits(candidates: impl IntoIterator<Item = WaitingJoiner>, window_size: usize) -> Vec<u32> {
+fn list_limits(candidates: impl IntoIterator<Item = WaitingJoiner>, window_size: u32) -> Vec<u32> {
     let array_count = RepairPolicy::SHARED.parallel_array_count;
     divide_window(Vec::from_iter(candidates), window_size, array_count).into_values().collect()
 }
@@ -60,16 +59,12 @@ fn further_arrays_get_what_the_first_ones_cannot_use() {
 }
 
 #[test]
-fn a_home_gets_the_hosts_part_of_the_window_and_never_nothing() {
-    for (own_array_count, expected) in [(0, 12), (65, 12), (20, 4), (1, 1)] {
-        let share = RepairShare { own_array_count, array_count: 65 };
-        let limits = [ArrayRole::Cache, ArrayRole::Home].map(|role| {
-            list_limits(
-                [WaitingJoiner { range_cost: share.get_range_cost(role), ..create_candidate(0, 2) }],
-                12,
-            )
-        });
-        assert_eq!(limits, [[12], [expected]]);
+fn a_host_gets_its_part_of_the_largest_window_and_never_nothing() {
+    let mut window = RepairWindow::new(RepairPolicy::SHARED);
+    record_samples(&mut window, Timestamp::ZERO, Duration::from_millis(20));
+    for (own_array_count, expected) in [(0, [512, 24]), (65, [512, 24]), (20, [158, 8]), (1, [8, 1])] {
+        let fraction = RepairShare { own_array_count, array_count: 65 }.get_fraction();
+        assert_eq!([true, false].map(|has_samples| window.get_size(fraction, has_samples)), expected);
     }
 }
 
@@ -88,8 +83,11 @@ fn simulate_refill(round_trip: Duration, megabytes_per_second: f64) -> (f64, Dur
         let candidates = (0..64).filter(|&array| received_counts[array] < RANGE_COUNT).map(|array| {
             WaitingJoiner { demand: RANGE_COUNT - received_counts[array], ..create_candidate(array, 0) }
         });
-        let limits =
-            divide_window(candidates.collect(), window.get_size(), RepairPolicy::SHARED.parallel_array_count);
+        let limits = divide_window(
+            candidates.collect(),
+            window.get_size(1.0, true),
+            RepairPolicy::SHARED.parallel_array_count,
+        );
         let decision_time = now + MIN_STATUS_INTERVAL;
         loop {
             for (SlotId { array, .. }, limit) in &limits {
@@ -145,9 +143,9 @@ fn a_path_without_delay_gets_a_small_window_although_busy_cpus_keep_the_latency_
         let mut window = RepairWindow::new(RepairPolicy::SHARED);
         let now = record_samples(&mut window, Timestamp::ZERO, Duration::from_millis(20));
         window.record_delivery(now, now, Duration::from_millis(min_latency_ms), 1);
-        window.get_size()
+        window.get_size(1.0, true)
     });
-    assert_eq!(sizes, [LOCAL_RANGE_COUNT, MAX_RANGE_COUNT]);
+    assert_eq!(sizes, [24, 512]);
 }
 
 #[test]
@@ -156,7 +154,7 @@ fn one_sample_that_is_too_fast_limits_the_window_only_briefly() {
     let now = record_samples(&mut window, Timestamp::ZERO, latency);
     window.record_delivery(now, now, Duration::from_micros(400), 1);
     record_samples(&mut window, now, latency);
-    assert_eq!(window.get_size(), MAX_RANGE_COUNT);
+    assert_eq!(window.get_size(1.0, true), 512);
 }
 
 #[test]
@@ -165,7 +163,7 @@ fn the_window_returns_to_its_smallest_size_without_samples() {
     let now = record_samples(&mut window, Timestamp::ZERO, Duration::from_millis(20));
     let sizes = (0..8).map(|index| {
         window.shrink_without_samples(now + index * Duration::from_millis(100));
-        window.get_size()
+        window.get_size(1.0, true)
     });
     assert_eq!(Vec::from_iter(sizes), [512, 256, 128, 64, 32, 16, 8, 8]);
 }
