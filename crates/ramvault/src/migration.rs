@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ramvault_protocol::Lifecycle;
 use ramvault_protocol::migration::{
     self, Environment, FailedTarget, Failure, Migration, Side, VolumeDescription,
 };
@@ -196,7 +197,12 @@ impl Environment for Volumes<'_> {
     async fn attach(&self, side: Side, condition: AttachCondition) -> Result<Attachment, Error> {
         let (credential, addresses) = self.get_volume(side);
         let mut options = self.options.clone();
-        if let Some(state) = self.backup_state.borrow().clone().filter(|_| side == Side::Target) {
+        // The record of an active target belongs to its signers.
+        let cache_lifecycle = condition.lifecycles[credential.create_layout().cache_array()];
+        if side == Side::Target
+            && matches!(cache_lifecycle, Some(Lifecycle::Importing { .. }))
+            && let Some(state) = self.backup_state.borrow().clone()
+        {
             options.backup_policy = BackupPolicy::Periodic(state);
         }
         let create_state = |layout, config, now| VolumeState::with_condition(layout, config, condition, now);

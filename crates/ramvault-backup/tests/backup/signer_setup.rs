@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use ramvault::testing::TestVolume;
 use ramvault::{
-    Error, InvalidArgument, MigrationSpec, OnlineMigrationSpec, Options, Volume, block_on, migrate_volume,
+    BackupPolicy, BackupState, Error, InvalidArgument, MigrationSpec, OnlineMigrationSpec, Options,
+    RestoreSpec, ScanItem, ScanValue, Version, Volume, block_on, migrate_volume, restore_volume,
 };
 use ramvault_backup::{BackupError, SignerBackupArguments, SignerSetup, export_backup};
 
@@ -229,6 +230,30 @@ fn a_migration_carries_the_record_of_the_backups_to_its_target() {
             "is_online {is_online}"
         );
         attach_with_own_disk(&target, &new_key).unwrap();
+    }
+}
+
+#[test]
+fn a_repeated_restore_keeps_a_recipient_that_was_added_since() {
+    let source = TestVolume::start(1).credential.compute_volume_id();
+    let target = TestVolume::start_restore_target(source, CAPACITY);
+    let create_state = |current| BackupState { current, ..BackupState::default() };
+    let spec = RestoreSpec {
+        source,
+        source_capacity: CAPACITY,
+        backup_version: Version { epoch: 1, counter: 1 },
+        backup_state: Some(create_state(vec![[1; 8]])),
+        target: (&target.credential, &target.addresses),
+        attach_timeout: Duration::from_secs(60),
+        report_progress: &|_, _, _| (),
+    };
+    let items = Vec::from_iter((0..CAPACITY).map(|sector| ScanItem { sector, value: ScanValue::Erased }));
+    for _ in 0..2 {
+        restore_volume(&spec, &mut [Ok(items.clone())].into_iter()).unwrap();
+        let backup_policy = BackupPolicy::Periodic(create_state(vec![[1; 8], [2; 8]]));
+        let options = Options { backup_policy, ..Options::default() };
+        let signer = block_on(Volume::attach_with_options(&target.credential, &target.addresses, options));
+        block_on(signer.expect("the signer's recipients are unchanged").close()).unwrap();
     }
 }
 
