@@ -18,7 +18,7 @@ Only the last was built. A joiner reports each range's arrival time and latency 
 - Four arrays of a shared enclave, or two dedicated ones, get equal parts, and alternate between the lanes. An array that is more urgent than all others, such as the cache array, gets half.
 - An array is charged only for the ranges that it has left. The rest goes to the next arrays, so there is no gap between arrays, and many small ones fill the window together.
 - A stalled joiner gets 2 ranges and is not charged, so arrays without a quorum hold no large buffers.
-- A host with standbys is charged more per range, by the inverse of its share of the arrays under repair. All hosts' smallest and largest windows so add up as before.
+- A host with standbys gets only its share of the largest window, by its part of the arrays under repair, except while the cache array refills.
 
 A joiner keeps a flow window of its own for a host that is dead or of an earlier release. An old joiner reports no samples, and gets the earlier 24 ranges. No message is new.
 
@@ -41,6 +41,9 @@ The first version took the lowest latency ever. The machines' traces had samples
 
 **Wrong guess: that a smallest window of 4 is enough.** At 10 Mbit/s it left most decoders' links idle: 27 s against 19.5. It is 2 for each parallel array again.
 
+**Wrong guess: that a host's share could scale each range's cost.** The share changes as standbys start, and a window that had grown on few ranges then opened 512 at once.
+Three dead hosts healed at 20 ms with a p99 of 780 and 930 ms. With the window in plain ranges it was 300 ms, and took 11 s; the fixed budget had 165 ms and 15 s.
+
 ## Results
 
 13 machines with 3 cores, 3 million sectors, 20,000 updates/s and a round trip of 2 to 3 ms. One kill per row, in this order, before the limit for busy CPUs and the alternation of lanes. No call failed.
@@ -56,7 +59,8 @@ The first version took the lowest latency ever. The machines' traces had samples
 
 **The target of 7 s is missed, and the window is no longer the cause.** From about 45 open ranges on, the rate stayed at 2,200 to 2,700 ranges/s, and only the latency grew.
 Bare all-to-all traffic had 220 to 370 MB/s, so the links need 5.2 s, or 7.7 s for the slowest. The survivors were 60% busy, 0.9 cores of it for the refill, and with 3 CPUs an enclave has one lane. That the lane was saturated is inferred.
-With 10 voters every range needs every survivor. Sparing a slow one its decodes would save it half of its bytes. It was not built, because joiners with small windows must still choose the same decoder.
+Later kills, with a read cache, took 12.5, 14.8 and 15.2 s, and 33.5 s beside one starved survivor. With 10 voters every range needs every survivor, and [the slowest sets the rate](bugs/slow-voter-decodes-its-full-share.md).
+An enclave of 28 GB took 317 s, against a limit of about 140 s. The gain of alternating the lanes was not measured.
 
 On 32 idle cores over loopback, full redundancy stayed at 4.2 to 4.3 s, and the worst second's p99 was 6.4 to 8.3 ms.
 

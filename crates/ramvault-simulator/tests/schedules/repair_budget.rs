@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ramvault_protocol::Role;
-use ramvault_simulator::{Cluster, MessageKind, NodeId, ReadValue};
+use ramvault_simulator::{Cluster, Envelope, MessageKind, NodeId, ReadValue};
 
 use crate::script::{SECTOR_COUNT, Script, V1, match_kind};
 
@@ -134,4 +134,33 @@ fn a_later_joiner_does_not_wait_for_an_earlier_one_to_decode() {
     assert_eq!((status.role, status.likely_voters.len()), (Role::Voter, 11));
     assert_eq!(script.get_status(earlier).role, Role::Refilling);
     script.resume_service(ReadValue::Written(V1));
+}
+
+/// Open bug: journal/bugs/slow-voter-decodes-its-full-share.md.
+#[test]
+#[should_panic(expected = "the slow voter decodes")]
+fn a_voter_with_a_slow_link_decodes_less_than_half_of_its_share() {
+    const RANGE_COUNT: u32 = 240;
+    let mut script = Script::start_with(|config| {
+        (config.sector_counts, config.member.limits.fetch_sectors) = (vec![RANGE_COUNT], 1)
+    });
+    let slow_voter = script.get_members(0)[1];
+    let joiner = start_waiting_joiner(&mut script, 0);
+    script.run_for(SHORT_TIME);
+    let is_sent_to_slow_voter =
+        |kind| move |envelope: &Envelope| envelope.to == slow_voter && envelope.get_kind() == kind;
+    let requests = script.copy_messages(is_sent_to_slow_voter(MessageKind::Refill));
+    script.hold_messages(is_sent_to_slow_voter(MessageKind::FetchReply));
+    for _ in 0..RANGE_COUNT {
+        script.set_refill_window(joiner, 2);
+        // Below a decoder's first timeout.
+        script.run_for(Duration::from_millis(50));
+        script.deliver_held(|envelope| envelope.get_kind() == MessageKind::FetchReply);
+    }
+    assert_eq!(script.get_status(joiner).role, Role::Voter);
+    let request_count = script.remove_rule(requests).len() as u32;
+    assert!(
+        request_count < RANGE_COUNT / 12 / 2,
+        "the slow voter decodes {request_count} of {RANGE_COUNT} ranges"
+    );
 }
