@@ -8,6 +8,8 @@ use ramvault_codec::Geometry;
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{CatchUpBudget, ShardLocation, Version};
 use ramvault_simulator::{Envelope, MessageKind, NodeId, ReadValue, RuleId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::script::*;
 
@@ -173,4 +175,30 @@ fn a_catch_up_requests_the_rest_of_a_truncated_part() {
         (32..ENTRY_COUNT).for_each(|sector| script.write(writer, sector, V2));
     }
     assert_commit_within(script, isolation, ENTRY_COUNT / 4);
+}
+
+/// Beside three dead members, each part needs all seven holders. So most parts need a repeated request.
+#[test]
+fn random_losses_do_not_shrink_the_window_of_a_catch_up() {
+    const SEED_COUNT: u32 = 24;
+    let measure_commit = |seed: u32| {
+        let (mut script, isolation) = create_gap(1);
+        script.set_round_trip(Duration::from_millis(2));
+        let random = RefCell::new(ChaCha8Rng::seed_from_u64(seed.into()));
+        script.drop_messages(move |envelope| {
+            matches!(envelope.get_kind(), MessageKind::CatchUp | MessageKind::CatchUpReply)
+                && random.borrow_mut().random_bool(0.15)
+        });
+        script.remove_rule(isolation);
+        let (writer, members, start_time) =
+            (script.writer, script.initial_members.clone(), script.get_time());
+        members[..3].iter().for_each(|&member| script.kill(member));
+        script.write(writer, SECTOR, V3);
+        script.get_time() - start_time
+    };
+    let mean_time = (0..SEED_COUNT).map(measure_commit).sum::<Duration>() / SEED_COUNT;
+    assert!(
+        mean_time < Duration::from_millis(800),
+        "a commit waited {mean_time:?} of virtual time on average"
+    );
 }

@@ -58,8 +58,10 @@ pub(super) struct Request {
     pub send_time: Timestamp,
     /// When it became the first part of the gap.
     started: Timestamp,
-    /// Whether it was sent again or to further peers, which makes its latency ambiguous.
-    pub is_repeated: bool,
+    /// The peers that were asked after `send_time`, whose latency is ambiguous.
+    repeated: SlotSet,
+    /// When the last reply of any other peer arrived. So a loss neither counts as a queue nor costs a sample.
+    pub arrival_time: Option<Timestamp>,
     /// When the member first asked for partial logs.
     partial_start_time: Option<Timestamp>,
     pub asked: SlotSet,
@@ -79,7 +81,8 @@ impl Request {
             until,
             send_time: now,
             started: now,
-            is_repeated: false,
+            repeated: SlotSet::default(),
+            arrival_time: None,
             partial_start_time: None,
             asked: SlotSet::default(),
             send_marks: [0; _],
@@ -94,6 +97,9 @@ impl Request {
     }
 
     pub fn record_send(&mut self, slots: SlotSet, last_request_id: u64) {
+        if !self.asked.is_empty() {
+            self.repeated = self.repeated.union(slots);
+        }
         self.asked = self.asked.union(slots);
         slots.iter().for_each(|slot| self.send_marks[slot.index()] = last_request_id);
     }
@@ -107,6 +113,9 @@ impl Request {
         decode_quorum: usize,
     ) {
         let earlier_count = self.iter_listing_replies().count();
+        if !self.repeated.contains(reply.from) {
+            self.arrival_time = Some(now);
+        }
         let replies =
             if reply.unknown_through.is_some() { &mut self.partial_replies } else { &mut self.replies };
         replies.retain(|earlier| earlier.from != reply.from);
@@ -114,7 +123,7 @@ impl Request {
         if let Some(estimate) = estimate
             && (earlier_count + 1, self.iter_listing_replies().count()) == (decode_quorum, decode_quorum)
         {
-            estimate.measure_part(now, self);
+            estimate.measure_part(self);
         }
     }
 
@@ -369,7 +378,7 @@ impl Member {
             if request.request_id == answered_id {
                 *send_mark = 0;
             } else if is_needed && (1..answered_id).contains(send_mark) {
-                *send_mark = self.request_count;
+                request.record_send([from].into_iter().collect(), self.request_count);
                 bodies.push(request.create_body());
             }
         }
@@ -401,7 +410,7 @@ impl Member {
         }
         let mut request =
             catch_up.request.take().unwrap_or_else(|| Request::new(request_id, need.after, until, self.now));
-        (request.until, request.is_repeated) = (until, is_repeated);
+        request.until = until;
         request.record_send(self.ask_targets(sources, &request.create_body()), request_id);
         let refusing_slots = request.list_refusing_slots(need.after);
         let responders = request.get_answered_slots().union(request.declined);

@@ -10,7 +10,7 @@ use super::catch_up::{Reply, Request};
 use crate::backoff::RetryTimer;
 use crate::flow_window::{FlowLimits, FlowWindow};
 use crate::member::Member;
-use crate::{SlotSet, Timestamp, Version};
+use crate::{SlotSet, Version};
 
 /// A peer's replies to this many parts fit the transport's queue of one channel.
 const MAX_MEMBER_PARTS: usize = 32;
@@ -73,12 +73,12 @@ impl Estimate {
     }
 
     /// Takes a `request` that has reached a decode quorum of replies, and ends it where they do.
-    pub fn measure_part(&mut self, now: Timestamp, request: &mut Request) {
+    pub fn measure_part(&mut self, request: &mut Request) {
         if let Some(reply) = request.iter_listing_replies().min_by_key(|reply| reply.through) {
             self.adjust_part_length(request.after, reply);
             request.until = request.until.min(reply.through);
-            if !request.is_repeated {
-                self.window.record_delivery(now, now.saturating_sub(request.send_time), 1);
+            if let Some(time) = request.arrival_time {
+                self.window.record_delivery(time, time.saturating_sub(request.send_time), 1);
             }
         }
     }
@@ -185,7 +185,6 @@ impl Member {
         let requests = Vec::from_iter(parts.map(|Part { request, .. }| {
             let slots = suppliers.difference(request.asked);
             request.record_send(slots, self.request_count);
-            request.is_repeated |= !slots.is_empty();
             (slots, request.create_body())
         }));
         requests.iter().for_each(|(slots, body)| self.send_request(*slots, body));
