@@ -14,7 +14,7 @@ use crate::{SlotSet, Version};
 
 /// A peer's replies to this many parts fit the transport's queue of one channel.
 const MAX_MEMBER_PARTS: usize = 32;
-/// About 30 MB of replies. It exceeds `MAX_MEMBER_PARTS`, so that one stalled member cannot take all.
+/// Usually 30 MB of replies, and at most 80. It exceeds `MAX_MEMBER_PARTS`, so that one stalled member cannot take all.
 const MAX_ENCLAVE_PARTS: usize = 48;
 const INITIAL_WINDOW_SIZE: usize = 4;
 

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ramvault_codec::Geometry;
+
 use super::fetch::{FETCH_TIMEOUT_FACTOR, GatherTask, MAX_RETRY_DELAY, Purpose};
 use crate::backoff::find_earliest;
 use crate::member::membership::Targets;
@@ -124,7 +126,9 @@ impl Refill {
 
     fn get_batch_length(&self, host_limit: Option<&HostLimit>) -> usize {
         let max_length = if self.range_interval.is_zero() { MAX_BATCH_RANGES } else { 1 };
-        (self.get_range_limit(host_limit) / MIN_WINDOW_BATCHES).clamp(1, max_length)
+        // The last ranges have no later one with the same decoder, and must not wait for its room.
+        let remaining_length = (self.is_done.len() - self.next_range as usize) / Geometry::MAX_SLOTS;
+        (self.get_range_limit(host_limit) / MIN_WINDOW_BATCHES).min(remaining_length).clamp(1, max_length)
     }
 
     /// Returns when the range limit and `max_refill_rate` may allow the next range, if one remains.
