@@ -76,5 +76,5 @@ The delay line, with 13 hosts on 8 CPUs of a machine whose load average was 30 t
 | 16,384 sectors at 10 Mbit/s | 19.5 | 21.4 |
 | The same with one host killed, and a queue of 400 ms | 19.4 | 16.1 |
 
-**Costs.** On a link that the old budget already filled, the drains cost up to a tenth of the rate. Where a long path and saturated CPUs meet, the refill is twice as fast and the p99 meanwhile about twice as high.
+**Costs.** On a link that the old budget already filled, the drains cost up to a tenth of the rate. Where a long path and saturated CPUs meet, the refill is up to three times as fast, and the p99 meanwhile two to five times as high.
 A survivor's heap grew by up to 18 MB instead of 10; 512 ranges are about 40 MB. A lone home of an old release, or on a path with less than 2 ms of delay, gets fewer than its earlier 96 ranges.
