@@ -40,6 +40,8 @@ With a fixed limit of 24 ranges per array, a round trip of 6 ms and 500,000 sect
 
 A batch is at most a sixth of the array's limit, so nothing changes below 12. On the loaded VM the host's own window rarely exceeded that, and the packets fell only from 38 to 41 to 35 to 39.
 
+**On the 13 machines it has shown no gain.** With the host's own window, joiners received 76, 101, 132 and 130 MB/s with batches and 115, 57, 130 and 114 without, but the two volumes had different placements. At 130 MB/s a joiner received 3,800 to 4,900 packets per second instead of 6,000.
+
 | option | why not |
 |---|---|
 | Consecutive ranges from one decoder | Joiners share a decode only if they choose the same decoder, also across releases, so the batch could not follow each window. A window of two on a slow link would use one decoder. A batch of ranges that are one decoder count apart changes no choice |
@@ -64,7 +66,7 @@ To get such pages, a script took the recently freed memory before the restart. W
 | | the join, on one thread | 2.15 | 1.50 |
 
 A second run of the last row got recently freed pages. So the lanes took 74 to 95% of the slow faults. The 28 GB are 14,000 huge pages, and two lanes need 170 s for them at 24 ms each, which is within [what was measured](polling-and-affinity.md) on such machines.
-**That explains the rebuild only by inference. It was not repeated.**
+**That is only an inference.** A later rebuild of 28 GB without this change took 317 s and showed no saturation in the kernel, and none has run with it.
 
 A joiner's table is now backed from its join, when the pages of its predecessor are most likely still present. An enclave has one queue and at most three threads, and tables that are being refilled go first.
 A table waits for its first range if the machine lacks the memory. A candidate gets no live writes, and still waits.

@@ -24,7 +24,19 @@ In the simulator, a commit that needs a member 128 replies behind waited 10 roun
 
 The tester's schedule ran on 13 network namespaces behind a delay line of 20 ms, on 8 CPUs of a VM that also ran builds. Each laggard fetches about 250 parts from 8 peers, which is 150 MB.
 
-Before, the slowest call took 3.9 s, and 64,337 calls were refused. The first version took 0.47 to 0.95 s, and refused none in 3 of 5 runs and about 2,000 in the others.
+**The target of no refused call is met only in some runs.** No run had idle CPUs.
+
+| load average of the VM | code | slowest call, s | refused calls |
+|---|---|---|---|
+| 30 to 40 | before | 3.9 | 64,337 |
+| | the first version | 0.64, 0.92, 0.47, 0.64, 0.95 | 0; 1,680; 0; 0; 2,381 |
+| 100 to 175 | before | 5.5 | 117,850 |
+| | with the later handling of losses | 2.0, 2.8, 0.58, 2.3 | 55,779; 81,007; 0; 45,953 |
+
+Seven further runs under the higher load, of both versions, failed calls before the kill. One run with 10 ms refused 14,088 calls there.
+
+`chaos --rate 16000 --arrays 2 --sectors 524288 --seconds 30 --seed 3 --faults delay-then-kill,frame-faults` **still refuses calls on that VM.** In its quietest pair of runs, the slowest update took 2.7 s before and 1.3 s with the first version, and 27,244 and 8,556 updates failed.
+The later runs had a median of 0.1 to 0.7 s and up to 140,000 failures, and rank nothing.
 
 **Wrong guess: that the window was too small.** It stayed at 8 to 14 parts, with latencies of 50 to 130 ms. But a fixed window of 31 was no faster:
 
@@ -38,6 +50,17 @@ The CPUs were 95% busy, a fifth of that in the delay line. The signer refuses ca
 **The first loss detection was too weak.** It repeated a request once. `chaos` drops a tenth of the exchanges, and beside three dead members all seven holders are needed, so a second loss was common. It waited for a timeout of four times a latency that included the window's queue: 628 ms in one trace.
 A request now records, for each peer, the newest request id at its last send, and is repeated whenever that peer answers a later one. That also replaced catch-up's `RequestTracker`.
 With three losses in a row at every eighth part, the simulator's commit waited 493 round trips before and 24 after.
+
+**Losses also shrank the window.** A part's latency included its repeats. In the simulator, with 12% of all messages lost, three dead members and a round trip of 2 ms, 30 seeds gave:
+
+| a part's sample | median commit, ms | slowest, ms |
+|---|--:|--:|
+| The time to its decode quorum | 660 | 2,289 |
+| The same, and a loss resets the probes' backoff | 671 | 2,071 |
+| None if it was repeated. Few parts then have one, so the window never grows | 1,115 | 3,073 |
+| **The time to the last reply that needed no repeat** | 475 | 824 |
+
+Without losses that commit takes 153 ms, of which 138 pass before the first part is stored. That delay was not traced.
 
 ## Costs
 

@@ -718,7 +718,7 @@ target/release/examples/measure_enclaves target/release/ramvault-enclave
 | lane | 1 to 16 | Runs its members and their sockets. An array's lane follows from its id, and lanes share no state |
 | wipe | 1 per stopped member | Zeroes the table and returns it in steps of 2 MiB, then frees the heap objects |
 | trim | 1, briefly | Returns free heap pages to the kernel, 512 KiB at a time |
-| populate | 1 to 3 per table, briefly | Has the kernel back a table: at a refill's first range, and at a cache member's first client message |
+| populate | 1 to 3, briefly | Has the kernel back a table: at a join, at a candidate's first range, and at a cache member's first client message |
 
 Each iteration of a lane does the following, and touches only the members that have an input or a due timer.
 
