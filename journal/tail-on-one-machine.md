@@ -61,7 +61,7 @@ The running one was mostly a **prefault thread**, which touches 32 MiB without a
 
 ## A short path counted as long
 
-The load's new window took a path for long if no commit or batch had taken under 0.8 ms. In 7 of 18 attaches the first ones were slower. The load then ran beside the callers' first reads, and kept every sample high: the first second's p99 was 14 to 21 ms.
+The load's new window took a path for long if no commit or batch had taken under 0.8 ms. In 7 of 12 attaches, the first second's p99 was 14 to 21 ms, and the load ended early. So the first samples were probably slower, and the load, which then ran beside the callers' first reads, kept them so.
 In the first second, 4 ms of the lowest latency now count as a queue. A rule that took every path for short during that second had 3.2 to 8.1 ms in six attaches, but starved a load across 10 ms.
 
 ## The single runs that had become worse
