@@ -254,9 +254,17 @@ fn members_that_rejoin_between_the_status_and_the_layout_are_still_upgraded() {
     let build =
         Build::load(sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2").as_ref())
             .unwrap();
-    let create_options = |timeout| UpgradeOptions { keep_min_release: true, margin: None, timeout };
+    let options = UpgradeOptions { keep_min_release: true, margin: None, timeout: TIMEOUT };
     // Once a voter runs the release, one generation takes all members that are down.
-    cluster.cluster().upgrade(&build, &create_options(Duration::ZERO), &|_, _, _| ()).unwrap_err();
+    // A timeout would not interrupt a command that is slower than the members, so this unwinds after the first round.
+    let interrupt_upgrade = |step: &str, replaced_count, _| {
+        if step == "replacing members" && replaced_count > 0 {
+            std::panic::resume_unwind(Box::new("interrupted"));
+        }
+    };
+    let start_upgrade = || cluster.cluster().upgrade(&build, &options, &interrupt_upgrade);
+    let payload = std::panic::catch_unwind(std::panic::AssertUnwindSafe(start_upgrade)).unwrap_err();
+    assert_eq!(payload.downcast_ref(), Some(&"interrupted"));
     wait_until("a voter runs release 2", || {
         cluster.get_status().iter_members().any(|member| member.release == 2 && member.is_voter())
     });
@@ -270,6 +278,6 @@ fn members_that_rejoin_between_the_status_and_the_layout_are_still_upgraded() {
             });
         }
     };
-    cluster.cluster().upgrade(&build, &create_options(TIMEOUT), &restart_members).unwrap();
+    cluster.cluster().upgrade(&build, &options, &restart_members).unwrap();
     assert!(cluster.get_status().iter_members().all(|member| member.release == 2));
 }
