@@ -583,18 +583,23 @@ fn a_successor_counts_as_down_until_it_has_the_port_of_its_slot() {
     cluster.wait_until_healthy();
 }
 
-/// Commits the first generations of an upgrade. `on_step` gets the index of each step, after the step's status.
-fn begin_upgrade(cluster: &TestCluster, binary: &str, on_step: impl Fn(usize)) {
-    let options = UpgradeOptions { keep_min_release: true, margin: Some(1), timeout: Duration::ZERO };
-    let step_count = std::cell::Cell::new(0);
-    let report_progress = |step: &str, _, _| {
+/// Commits the first round of an upgrade. `on_step` gets 0 after the first status, and 1 after that round.
+pub fn begin_upgrade(cluster: &TestCluster, binary: &str, margin: Option<u8>, on_step: impl Fn(usize)) {
+    let (build, first_step) = (Build::load(binary.as_ref()).unwrap(), std::sync::Once::new());
+    let options = UpgradeOptions { keep_min_release: true, margin, timeout: TIMEOUT };
+    let report_progress = |step: &str, replaced_count, _| {
         if step == "replacing members" {
-            on_step(step_count.replace(step_count.get() + 1));
+            first_step.call_once(|| on_step(0));
+            if replaced_count > 0 {
+                on_step(1);
+                // A timeout would not interrupt a command that is slower than the members.
+                std::panic::resume_unwind(Box::new("interrupted"));
+            }
         }
     };
-    let result =
-        cluster.cluster().upgrade(&Build::load(binary.as_ref()).unwrap(), &options, &report_progress);
-    assert!(step_count.get() >= 2, "{result:?}");
+    let run_upgrade = || cluster.cluster().upgrade(&build, &options, &report_progress);
+    let payload = std::panic::catch_unwind(std::panic::AssertUnwindSafe(run_upgrade)).unwrap_err();
+    assert_eq!(payload.downcast_ref(), Some(&"interrupted"));
 }
 
 #[test]
@@ -602,7 +607,7 @@ fn a_build_that_runs_only_on_other_hosts_replaces_one_down_member_per_array() {
     let (cluster, _hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g"], None);
     let binary = sign_second_release(&cluster, Path::new(ENCLAVE));
     cluster.wait_until_healthy();
-    begin_upgrade(&cluster, &binary, |_| ());
+    begin_upgrade(&cluster, &binary, Some(1), |_| ());
     // A handover that is still open could not end beside the paused members, and the next round would not begin.
     wait_until("every member of the first round votes with release 2", || {
         let (status, layout) = (cluster.get_status(), cluster.cluster().get_layout());
@@ -681,7 +686,7 @@ fn a_host_that_keeps_an_unnamed_voter_asks_for_the_upgrade_again() {
     cluster.wait_until_healthy();
     let get_refusal_reason =
         || cluster.get_status().arrays[0].members[0].pending_leave.clone()?.refusal_reason;
-    begin_upgrade(&cluster, &sign_second_release(&cluster, Path::new(ENCLAVE)), |index| {
+    begin_upgrade(&cluster, &sign_second_release(&cluster, Path::new(ENCLAVE)), Some(1), |index| {
         if index == 0 {
             // As after an older command, the layout does not name the occupancy that votes.
             cluster.kill_slots(&[0]);

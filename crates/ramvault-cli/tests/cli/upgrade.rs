@@ -251,20 +251,11 @@ fn a_revert_that_races_with_the_end_of_its_upgrade_leaves_no_retired_build_in_th
 #[test]
 fn members_that_rejoin_between_the_status_and_the_layout_are_still_upgraded() {
     let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
-    let build =
-        Build::load(sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2").as_ref())
-            .unwrap();
+    let binary = sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2");
+    let build = Build::load(binary.as_ref()).unwrap();
     let options = UpgradeOptions { keep_min_release: true, margin: None, timeout: TIMEOUT };
     // Once a voter runs the release, one generation takes all members that are down.
-    // A timeout would not interrupt a command that is slower than the members, so this unwinds after the first round.
-    let interrupt_upgrade = |step: &str, replaced_count, _| {
-        if step == "replacing members" && replaced_count > 0 {
-            std::panic::resume_unwind(Box::new("interrupted"));
-        }
-    };
-    let start_upgrade = || cluster.cluster().upgrade(&build, &options, &interrupt_upgrade);
-    let payload = std::panic::catch_unwind(std::panic::AssertUnwindSafe(start_upgrade)).unwrap_err();
-    assert_eq!(payload.downcast_ref(), Some(&"interrupted"));
+    crate::planned_work::begin_upgrade(&cluster, &binary, None, |_| ());
     wait_until("a voter runs release 2", || {
         cluster.get_status().iter_members().any(|member| member.release == 2 && member.is_voter())
     });
