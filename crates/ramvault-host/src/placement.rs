@@ -4,6 +4,7 @@ mod additions;
 mod conversion;
 mod groups;
 mod rebalance;
+mod spread;
 mod standbys;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ pub(crate) use conversion::{ConversionStep, CurrentArray, choose_conversion_step
 pub use groups::DEFAULT_ENCLAVE_LIMIT;
 pub(crate) use groups::{ArrayShape, GroupingPolicy, VolumePlan, plan_volume};
 pub(crate) use rebalance::{PlacedEnclave, plan_rebalance};
+pub(crate) use spread::plan_widest_spread;
 pub(crate) use standbys::{StandbyDemand, place_standbys};
 
 /// A host and what it can still take.
@@ -101,6 +103,15 @@ pub(crate) enum PlacementError {
     TooManyEnclaves { host: String, enclave_count: usize },
     #[error("the arrays already share enclaves in groups of another size, and a conversion divides no group")]
     AlreadyGrouped,
+    #[error("an array would span only {host_count} hosts in {domain_count} failure domains")]
+    TooConcentrated { host_count: usize, domain_count: usize },
+}
+
+impl PlacementError {
+    /// Returns whether smaller enclaves may avoid it.
+    fn depends_on_enclave_size(&self) -> bool {
+        matches!(self, Self::OutOfMemory { .. } | Self::TooConcentrated { .. })
+    }
 }
 
 #[derive(Clone)]
@@ -117,6 +128,7 @@ impl Planner {
         &mut self,
         enclave_bytes: &[u64],
         preferred_hosts: &[String],
+        spread_tolerance: usize,
     ) -> Result<Vec<Location>, PlacementError> {
         let (slot_count, domain_limit) = (enclave_bytes.len(), self.domain_limit);
         let domain_count = self.count_domains();
@@ -137,6 +149,7 @@ impl Planner {
         {
             siblings.push(location.insert(self.place_enclave(&siblings, bytes)?).clone());
         }
+        spread::check_spread(&siblings, &self.candidates, domain_limit, spread_tolerance)?;
         Ok(locations.into_iter().flatten().collect())
     }
 

@@ -4,6 +4,7 @@ mod machines;
 mod shared_machine;
 mod stored_files;
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, TcpListener};
 
 use crate::support::deployment::{TestDeployment, TestHost};
@@ -59,6 +60,21 @@ fn the_spare_limit_is_lowered_until_the_volume_fits() {
     assert!(
         cluster.wait_for_reports().arrays[0].members.iter().all(|member| member.report.spare_limit == 6250)
     );
+}
+
+#[test]
+fn the_spare_limit_is_lowered_before_a_small_host_is_left_out() {
+    // A home member needs 81 MiB with a spare per sector and 54 with half as many, and a cache member needs 4.
+    let domains = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m"];
+    let ip = crate::support::deployment::allocate_loopback_ip();
+    let configure_host = |index: usize| (ip, format!("memory_mib = {}", [180, 64][index % 2]));
+    let arguments = ["--arrays=1", "--cache-lines=1", "--sectors", "50000"];
+    let (cluster, _hosts) = TestDeployment::start_with(&domains, configure_host).create_volume(&arguments);
+    let status = cluster.wait_for_reports();
+    for array in &status.arrays {
+        assert_eq!(BTreeSet::from_iter(array.members.iter().map(|member| &member.host)).len(), 13);
+    }
+    assert!(status.arrays[0].members.iter().all(|member| member.report.spare_limit == 25_000));
 }
 
 #[test]

@@ -233,6 +233,7 @@ impl Cluster {
             slot_count: array.members.len(),
             domain_limit: self.hosts.get_domain_limit(array.genesis.geometry),
             member_bytes: array.compute_member_bytes(MemoryPlan::get_total_bytes),
+            spread_tolerance: 0,
         }
     }
 

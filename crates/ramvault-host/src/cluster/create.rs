@@ -22,7 +22,9 @@ use crate::affinity::CpuPlan;
 use crate::control::{HostClient, HostReport, InitialMember, InitialMemberEnclave, Request};
 use crate::files::remove_path;
 use crate::machines::check_machines;
-use crate::placement::{ArrayShape, GroupingPolicy, PlacementError, VolumePlan, plan_volume};
+use crate::placement::{
+    ArrayShape, GroupingPolicy, PlacementError, VolumePlan, plan_volume, plan_widest_spread,
+};
 use crate::reservations::describe_reservation_files;
 use crate::{
     ArrayLayout, ArrayRole, Build, ClusterDirectory, HostConfig, HostStatus, KeyKind, Layout, MemberLayout,
@@ -272,15 +274,15 @@ impl HostSet {
         GroupingPolicy { members_per_enclave, is_local: self.deployment.local }
     }
 
-    /// Lowers the `spare_limit` of `options`, if that is absent and `plan_arrays` finds no room otherwise. The outer
-    /// error is that of invalid `options`.
+    /// Lowers the `spare_limit` of `options`, if that is absent and `plan_arrays` otherwise finds no room, or
+    /// spreads an array less. The outer error is that of invalid `options`.
     pub(super) fn fit_volume<T>(
         &self,
         options: &VolumeOptions,
         plan_arrays: impl Fn(&[ArrayShape]) -> Result<T, PlacementError>,
     ) -> Result<Result<Placement<T>, PlacementError>> {
         let sizes = options.list_array_sizes()?;
-        let place_arrays = |spare_limit| {
+        let describe_volume = |spare_limit| {
             let mut options = options.clone();
             options.member_config.spare_limit = spare_limit;
             let cache_config = options.get_cache_member_config();
@@ -292,18 +294,18 @@ impl HostSet {
                         slot_count: geometry.slot_count(),
                         domain_limit: self.get_domain_limit(geometry),
                         member_bytes: compute_member_bytes((geometry, sector_count), config),
+                        spread_tolerance: 0,
                     }
                 }));
-            plan_arrays(&shapes).map(|plan| (options, shapes, plan))
+            (options, shapes)
         };
+        let spare_limit = options.member_config.spare_limit;
         let lower_limits = SPARE_DIVISORS.map(|divisor| Some(u64::from(sizes[0].1).div_ceil(divisor)));
-        let mut result = place_arrays(options.member_config.spare_limit);
-        for spare_limit in lower_limits.into_iter().filter(|_| options.member_config.spare_limit.is_none()) {
-            if let Err(PlacementError::OutOfMemory { .. } | PlacementError::TooManyEnclaves { .. }) = result {
-                result = place_arrays(spare_limit);
-            }
-        }
-        Ok(result)
+        let lower_limits = lower_limits.into_iter().filter(|_| spare_limit.is_none());
+        let (mut options, mut shapes): (Vec<_>, Vec<_>) =
+            std::iter::once(spare_limit).chain(lower_limits).map(describe_volume).unzip();
+        let result = plan_widest_spread(&shapes, plan_arrays);
+        Ok(result.map(|(index, plan)| (options.swap_remove(index), shapes.swap_remove(index), plan)))
     }
 
     fn plan_placement(&self, options: &VolumeOptions) -> Result<Placement<VolumePlan>> {

@@ -9,6 +9,7 @@ use std::num::NonZeroUsize;
 use ramvault_enclave::control::MAX_MEMBERS;
 
 use super::groups::{GroupPlan, MAX_ENCLAVE_BYTES};
+use super::spread::check_spread;
 use super::{ArrayShape, CandidateHost, PlacementError, Planner};
 
 #[derive(Clone, Debug, Default)]
@@ -125,9 +126,9 @@ impl Addition<'_> {
         let max_count_by_memory = (MAX_ENCLAVE_BYTES / shape.member_bytes).max(1) as usize;
         let mut count = max_count.min(self.member_limit).min(max_count_by_memory);
         let locations = loop {
-            match planner.clone().place_group(&vec![count as u64 * shape.member_bytes; shape.slot_count], &[])
-            {
-                Err(PlacementError::OutOfMemory { .. }) if count > 1 => count -= 1,
+            let enclave_bytes = vec![count as u64 * shape.member_bytes; shape.slot_count];
+            match planner.clone().place_group(&enclave_bytes, &[], shape.spread_tolerance) {
+                Err(error) if error.depends_on_enclave_size() && count > 1 => count -= 1,
                 result => break result?,
             }
         };
@@ -154,6 +155,12 @@ impl Addition<'_> {
     fn count_fitting_arrays(&self, group: &HostedGroup) -> usize {
         let shape = self.shapes[self.next_array];
         if !group.is_open || !group.shapes.iter().any(|other| other.has_same_geometry(&shape)) {
+            return 0;
+        }
+        let locate_host = |name: &String| self.candidates.iter().find(|host| host.name == *name);
+        let hosts = group.hosts.iter().take(shape.slot_count).filter_map(locate_host);
+        let locations = Vec::from_iter(hosts.map(CandidateHost::get_location));
+        if check_spread(&locations, &self.candidates, shape.domain_limit, shape.spread_tolerance).is_err() {
             return 0;
         }
         let host_bytes = self.candidates.iter().filter_map(|host| {
@@ -204,7 +211,12 @@ mod tests {
                 enclave_count: 0,
                 enclave_limit: Some(3),
             };
-            let create_shape = |member_bytes| ArrayShape { slot_count: 15, domain_limit: 5, member_bytes };
+            let create_shape = |member_bytes| ArrayShape {
+                slot_count: 15,
+                domain_limit: 5,
+                member_bytes,
+                spread_tolerance: 0,
+            };
             let shapes = [vec![create_shape(200 << 20); HOME_COUNT], vec![create_shape(100 << 20)]].concat();
             let mut fleet =
                 Self { candidates: (0..host_count).map(create_host).collect(), groups: Vec::new(), shapes };

@@ -23,6 +23,8 @@ pub(crate) struct ArrayShape {
     /// The most of its members in one failure domain.
     pub domain_limit: usize,
     pub member_bytes: u64,
+    /// How many hosts and domains a new array may leave out for lack of capacity. [`super::plan_widest_spread`] sets it.
+    pub spread_tolerance: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -132,11 +134,12 @@ fn compute_enclave_limit(shapes: &[ArrayShape], candidates: &[CandidateHost]) ->
 }
 
 /// Places `groups`, and returns each one's locations. Four failures lose an array only within one of its host sets,
-/// so each group after the first `set_count` reuses the hosts of one of those.
+/// so each group after the first `set_count` reuses the hosts of one of those, if `is_set_reused`.
 fn place_groups(
     planner: &mut Planner,
     shapes: &[ArrayShape],
     groups: &[Vec<usize>],
+    is_set_reused: bool,
 ) -> Result<Vec<Vec<Location>>, PlacementError> {
     let set_count = (planner.candidates.len() / shapes[0].slot_count).min(groups.len() - 1).max(1);
     let mut placed: Vec<Vec<Location>> = Vec::new();
@@ -144,11 +147,12 @@ fn place_groups(
         let set = placed.get(index % set_count).map_or(&[][..], Vec::as_slice);
         let mut preferred_hosts = Vec::from_iter(set.iter().map(|location| location.host.clone()));
         // With too few hosts for a set, the groups must differ in which hosts take several slots.
-        if BTreeSet::from_iter(&preferred_hosts).len() < set.len() {
+        if !is_set_reused || BTreeSet::from_iter(&preferred_hosts).len() < set.len() {
             preferred_hosts.clear();
         }
         planner.domain_limit = get_domain_limit(shapes, arrays);
-        placed.push(planner.place_group(&compute_enclave_bytes(shapes, arrays), &preferred_hosts)?);
+        let enclave_bytes = compute_enclave_bytes(shapes, arrays);
+        placed.push(planner.place_group(&enclave_bytes, &preferred_hosts, shapes[0].spread_tolerance)?);
     }
     Ok(placed)
 }
@@ -177,13 +181,18 @@ pub(crate) fn plan_volume(
     candidates: &[CandidateHost],
     policy: GroupingPolicy,
 ) -> Result<VolumePlan, PlacementError> {
-    search_groupings(
-        shapes,
-        candidates,
-        policy,
-        |_| true,
-        |planner, groups| place_groups(planner, shapes, groups),
-    )
+    let place_grouping = |planner: &mut Planner, groups: &[Vec<usize>]| {
+        let empty_planner = planner.clone();
+        match place_groups(planner, shapes, groups, true) {
+            // A full set leaves the last groups only the hosts outside it.
+            Err(error @ PlacementError::TooConcentrated { .. }) => {
+                *planner = empty_planner;
+                place_groups(planner, shapes, groups, false).or(Err(error))
+            }
+            result => result,
+        }
+    };
+    search_groupings(shapes, candidates, policy, |_| true, place_grouping)
 }
 
 /// Prefers one home group per disjoint set of hosts, and a group for the cache array, while all keep their
@@ -222,14 +231,15 @@ pub(super) fn search_groupings(
     let required_bytes: u128 =
         shapes.iter().map(|shape| shape.slot_count as u128 * u128::from(shape.member_bytes)).sum();
     let free_bytes: u128 = empty_planner.candidates.iter().map(|host| u128::from(host.free_bytes)).sum();
-    let mut first_error = None;
+    let (mut first_error, mut min_group_count) = (None, 0);
     for (grouping, needs_standbys) in groupings {
         let groups = grouping.divide_arrays(home_count);
         let is_too_large = |arrays: &Vec<usize>| {
             arrays.len() > MAX_MEMBERS
                 || (arrays.len() > 1 && compute_enclave_bytes(shapes, arrays)[0] > MAX_ENCLAVE_BYTES)
         };
-        if groups.iter().any(is_too_large)
+        if groups.len() < min_group_count
+            || groups.iter().any(is_too_large)
             || !is_permitted(&groups)
             || (needs_standbys && required_bytes > free_bytes)
         {
@@ -248,9 +258,13 @@ pub(super) fn search_groupings(
                 return Ok(VolumePlan { groups, enclave_limit });
             }
             // More groups mean smaller enclaves, which helps only if the memory is there, but on other hosts.
-            Err(error @ PlacementError::OutOfMemory { .. })
-                if !needs_standbys && required_bytes <= free_bytes =>
+            Err(error)
+                if error.depends_on_enclave_size() && !needs_standbys && required_bytes <= free_bytes =>
             {
+                // Trying every count takes minutes for 700 homes, and one more group hardly shrinks the enclaves.
+                if matches!(error, PlacementError::TooConcentrated { .. }) {
+                    min_group_count = groups.len() + groups.len() / 8;
+                }
                 first_error.get_or_insert(error);
             }
             Err(error) if !needs_standbys => return Err(first_error.unwrap_or(error)),

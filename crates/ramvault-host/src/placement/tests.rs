@@ -7,11 +7,12 @@ use proptest::test_runner::RngSeed;
 use super::*;
 
 const GIB: u64 = 1 << 30;
-const SHARED: GroupingPolicy = GroupingPolicy { members_per_enclave: None, is_local: false };
-const LITERAL: GroupingPolicy = GroupingPolicy { members_per_enclave: Some(NonZeroUsize::MIN), ..SHARED };
+pub(super) const SHARED: GroupingPolicy = GroupingPolicy { members_per_enclave: None, is_local: false };
+pub(super) const LITERAL: GroupingPolicy =
+    GroupingPolicy { members_per_enclave: Some(NonZeroUsize::MIN), ..SHARED };
 
 /// Creates one host per (domain index, free bytes) pair, named by its index.
-fn create_hosts(hosts: impl IntoIterator<Item = (usize, u64)>) -> Vec<CandidateHost> {
+pub(super) fn create_hosts(hosts: impl IntoIterator<Item = (usize, u64)>) -> Vec<CandidateHost> {
     let candidates = hosts.into_iter().enumerate().map(|(index, (domain, free_bytes))| CandidateHost {
         name: index.to_string(),
         domain: domain.to_string(),
@@ -28,8 +29,18 @@ fn create_separate_hosts(host_count: usize) -> Vec<CandidateHost> {
 }
 
 /// Returns `home_count` homes and a cache array, all of 10+3.
-fn create_shapes(home_count: usize, member_bytes: u64) -> Vec<ArrayShape> {
-    vec![ArrayShape { slot_count: 13, domain_limit: 3, member_bytes }; home_count + 1]
+pub(super) fn create_shapes(home_count: usize, member_bytes: u64) -> Vec<ArrayShape> {
+    vec![ArrayShape { slot_count: 13, domain_limit: 3, member_bytes, spread_tolerance: 0 }; home_count + 1]
+}
+
+/// Plans as `create` does with a given `--spare-limit`.
+fn plan_volume(
+    shapes: &[ArrayShape],
+    hosts: &[CandidateHost],
+    policy: GroupingPolicy,
+) -> Result<VolumePlan, PlacementError> {
+    let result = plan_widest_spread(&[shapes.to_vec()], |shapes| super::plan_volume(shapes, hosts, policy));
+    result.map(|(_, plan)| plan)
 }
 
 fn count_host_enclaves(plan: &VolumePlan) -> BTreeMap<&str, usize> {
@@ -102,7 +113,15 @@ fn every_host_of_three_or_four_zones_gets_standbys_in_its_zone() {
         (4, 4, 3, vec![64, 1]),
     ] {
         let mut hosts = create_hosts((0..zone_count * hosts_per_zone).map(|index| (index % zone_count, GIB)));
-        let shapes = vec![ArrayShape { slot_count: 10 + parity, domain_limit: parity, member_bytes: 1 }; 65];
+        let shapes = vec![
+            ArrayShape {
+                slot_count: 10 + parity,
+                domain_limit: parity,
+                member_bytes: 1,
+                spread_tolerance: 0
+            };
+            65
+        ];
         let plan = plan_volume(&shapes, &hosts, SHARED).unwrap();
         assert_eq!(list_group_sizes(&plan), expected, "{zone_count} zones of {hosts_per_zone}");
         for host in &mut hosts {
@@ -129,7 +148,8 @@ fn every_host_of_three_or_four_zones_gets_standbys_in_its_zone() {
 
 #[test]
 fn a_local_cluster_has_the_groups_of_13_machines() {
-    let shapes = vec![ArrayShape { slot_count: 13, domain_limit: 13, member_bytes: 1 }; 65];
+    let shapes =
+        vec![ArrayShape { slot_count: 13, domain_limit: 13, member_bytes: 1, spread_tolerance: 0 }; 65];
     let plan = plan_volume(&shapes, &create_separate_hosts(1), GroupingPolicy { is_local: true, ..SHARED });
     assert_eq!(list_group_sizes(&plan.unwrap()), [64, 1]);
 }
@@ -149,7 +169,8 @@ fn a_volume_beyond_one_enclave_or_one_set_of_hosts_gets_more_groups() {
 
 #[test]
 fn three_machines_get_the_least_enclave_limit_that_holds_a_group() {
-    let shapes = vec![ArrayShape { slot_count: 15, domain_limit: 5, member_bytes: 1 }; 3];
+    let shapes =
+        vec![ArrayShape { slot_count: 15, domain_limit: 5, member_bytes: 1, spread_tolerance: 0 }; 3];
     assert_eq!(plan_volume(&shapes, &create_separate_hosts(3), SHARED).unwrap().enclave_limit, Some(5));
     let hosts = create_hosts((0..6).map(|index| (index % 3, GIB)));
     assert_eq!(plan_volume(&shapes, &hosts, SHARED).unwrap().enclave_limit, Some(3));
@@ -236,6 +257,7 @@ prop_compose! {
             slot_count: 10 + parity_counts[index],
             domain_limit: parity_counts[index],
             member_bytes: member_bytes[index],
+            spread_tolerance: 0,
         };
         [vec![create_shape(0); home_count], vec![create_shape(1)]].concat()
     }

@@ -1,0 +1,130 @@
+use std::num::NonZeroUsize;
+
+use super::*;
+use crate::placement::groups::GroupPlan;
+use crate::placement::tests::{LITERAL, SHARED, create_hosts, create_shapes};
+use crate::placement::{
+    GroupingPolicy, HostedGroup, PlacedEnclave, plan_added_volume, plan_rebalance, plan_volume,
+};
+
+const ARRAY_COUNT: u64 = 65;
+/// The memory of a member, from the full reserve for spares to the least.
+const MEMBER_BYTES: [u64; 3] = [54, 38, 30];
+
+fn create_alternatives(member_bytes: &[u64]) -> Vec<Vec<ArrayShape>> {
+    member_bytes.iter().map(|&bytes| create_shapes(ARRAY_COUNT as usize - 1, bytes)).collect()
+}
+
+/// Returns the fewest hosts and the fewest domains that any of `groups` spans.
+fn count_min_spread(groups: &[GroupPlan], hosts: &[CandidateHost]) -> (usize, usize) {
+    let count_distinct = |get_key: fn(&CandidateHost) -> &String| {
+        let count_keys = |group: &GroupPlan| {
+            BTreeSet::from_iter(hosts.iter().filter(|host| group.hosts.contains(&host.name)).map(get_key))
+                .len()
+        };
+        groups.iter().map(count_keys).min().unwrap()
+    };
+    (count_distinct(|host| &host.name), count_distinct(|host| &host.domain))
+}
+
+/// Sweeps fleets in which each host can hold one member of every array at the least reserve, or its share of them.
+fn assert_full_spread(plan_groups: impl Fn(&[CandidateHost]) -> Vec<GroupPlan>) {
+    for (host_count, domain_count) in [(7, 7), (12, 12), (13, 5), (13, 13), (14, 14), (20, 20), (26, 13)] {
+        let min_bytes = 13usize.div_ceil(host_count) as u64 * ARRAY_COUNT * MEMBER_BYTES[2];
+        for small_bytes in (min_bytes..2 * min_bytes).step_by(min_bytes as usize / 8) {
+            for large_percent in [100, 103, 220] {
+                let hosts = create_hosts((0..host_count).map(|index| {
+                    let domain = index % domain_count;
+                    (domain, if domain % 2 == 0 { small_bytes * large_percent / 100 } else { small_bytes })
+                }));
+                assert_eq!(
+                    count_min_spread(&plan_groups(&hosts), &hosts),
+                    (host_count.min(13), domain_count.min(13)),
+                    "{host_count} hosts in {domain_count} domains, with {small_bytes} bytes or {large_percent}%"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_new_volume_spans_all_hosts_and_domains_whatever_their_memory() {
+    let alternatives = create_alternatives(&MEMBER_BYTES);
+    for policy in [SHARED, LITERAL, GroupingPolicy { members_per_enclave: NonZeroUsize::new(32), ..SHARED }] {
+        assert_full_spread(|hosts| {
+            plan_widest_spread(&alternatives, |shapes| plan_volume(shapes, hosts, policy)).unwrap().1.groups
+        });
+    }
+}
+
+fn plan_addition(hosts: &[CandidateHost], groups: &[HostedGroup]) -> Vec<GroupPlan> {
+    let hosts =
+        Vec::from_iter(hosts.iter().map(|host| CandidateHost { enclave_limit: Some(3), ..host.clone() }));
+    let plan_arrays = |shapes: &[ArrayShape]| plan_added_volume(shapes, &hosts, groups, None);
+    plan_widest_spread(&create_alternatives(&MEMBER_BYTES), plan_arrays).unwrap().1.into_values().collect()
+}
+
+#[test]
+fn an_added_volume_spans_all_hosts_and_domains_whatever_their_memory() {
+    assert_full_spread(|hosts| plan_addition(hosts, &[]));
+}
+
+#[test]
+fn an_added_volume_avoids_a_concentrated_group() {
+    let hosts = create_hosts((0..13).map(|domain| (domain, 1 << 30)));
+    let group = HostedGroup {
+        hosts: (0..13).map(|slot| (slot / 2).to_string()).collect(),
+        shapes: create_shapes(1, 1),
+        is_open: true,
+        ..HostedGroup::default()
+    };
+    assert_eq!(count_min_spread(&plan_addition(&hosts, &[group]), &hosts), (13, 13));
+}
+
+/// Returns the index of the chosen alternative, and the fewest hosts of an array.
+fn plan_on_separate_hosts(member_bytes: &[u64], host_bytes: &[u64]) -> (usize, usize) {
+    let hosts = create_hosts(host_bytes.iter().copied().enumerate());
+    let plan_arrays = |shapes: &[ArrayShape]| plan_volume(shapes, &hosts, SHARED);
+    let (index, plan) = plan_widest_spread(&create_alternatives(member_bytes), plan_arrays).unwrap();
+    (index, count_min_spread(&plan.groups, &hosts).0)
+}
+
+#[test]
+fn the_reserve_for_spares_shrinks_only_as_far_as_that_widens_the_spread() {
+    for (small_bytes, expected) in [(3510, (0, 13)), (3323, (1, 13)), (2000, (2, 13)), (0, (0, 12))] {
+        let host_bytes = [vec![small_bytes], vec![7261; 12]].concat();
+        assert_eq!(plan_on_separate_hosts(&MEMBER_BYTES, &host_bytes), expected, "{small_bytes} bytes");
+    }
+    let host_bytes = [vec![0], vec![3323; 6], vec![7261; 6]].concat();
+    assert_eq!(plan_on_separate_hosts(&MEMBER_BYTES, &host_bytes), (1, 12));
+}
+
+#[test]
+fn groups_overlap_before_one_is_concentrated_on_the_hosts_outside_their_set() {
+    assert_eq!(plan_on_separate_hosts(&[1], &[46; 20]), (0, 13));
+}
+
+/// Returns the moves for two groups on 13 hosts with free memory. `hosts_by_group` has each slot's host.
+fn plan_moves(hosts_by_group: [[usize; 13]; 2]) -> Vec<(usize, usize)> {
+    let enclaves = hosts_by_group
+        .into_iter()
+        .enumerate()
+        .flat_map(|(array, hosts)| hosts.map(|host| PlacedEnclave { host, bytes: 32, arrays: vec![array] }));
+    plan_rebalance(create_hosts((0..13).map(|domain| (domain, 32))), enclaves.collect())
+}
+
+#[test]
+fn a_rebalance_spreads_a_group_whose_hosts_are_the_fullest() {
+    let moves = plan_moves([std::array::from_fn(|slot| slot), std::array::from_fn(|slot| slot / 2)]);
+    assert_eq!(BTreeSet::from_iter(moves.iter().map(|&(_, host)| host)), BTreeSet::from_iter(7..13));
+    let source_hosts = moves.iter().map(|&(index, _)| (index - 13) / 2);
+    assert_eq!(BTreeSet::from_iter(source_hosts), BTreeSet::from_iter(0..6));
+}
+
+/// Open bug: only uneven memory causes a move.
+#[test]
+#[should_panic(expected = "both groups stay on 7 hosts")]
+fn a_rebalance_spreads_concentrated_groups_on_evenly_loaded_hosts() {
+    let moves = plan_moves([std::array::from_fn(|slot| 12 - slot / 2), std::array::from_fn(|slot| slot / 2)]);
+    assert!(!moves.is_empty(), "both groups stay on 7 hosts");
+}
