@@ -13,6 +13,7 @@ Earlier windows had collapsed [under jitter](shared-enclaves-across-machines.md#
 | The base is at most the lowest latency plus three times the jitter, and rises half as fast as it falls | Otherwise flows measure each other's queue, and raise their targets in turn |
 | The lowest latency rises only after 64 late replies at the smallest window | A longer path looks like another flow's queue, but that flow drains meanwhile |
 | The base is at most 1.4 times any round's median | The first round often meets an attach or a join |
+| A latency that persists at the smallest window sets a floor for the target | [It is not the window's queue](#delays-that-are-no-queue) |
 | The window doubles at first. Later its steps grow with time, and with the square root of its size | Any path fills soon, and shares converge |
 
 ## The model
@@ -46,6 +47,46 @@ The first design fell to 85% of the rate times the base, and took four late roun
 | No jitter sample in the first round after a drain | If every round was late, the estimate froze, and the window stayed at its minimum. A test now covers that |
 
 **Weak cases.** Stalled requests occupy the window, and a drain waits for them. With 13 flows and 30 ms of jitter, the slowest flow gets 3% of its share. With 4 ms it gets 45%.
+
+## Delays that are no queue
+
+Retransmissions, heavy jitter and starved CPUs [held the window at its minimum](bugs/packet-loss-held-the-flow-window-at-its-minimum.md). A late round at the smallest window now raises a floor for the target, towards 1.5 times its highest latency.
+One of its replies must be no slower than the base, because a standing queue delays all. Once the floor exceeds the base, such a round counts at any window. Drains lower the floor, and it is dropped when the jitter is below the lowest latency.
+`max_queue_delay` counts from the base, and no longer from the lowest latency. The signer's is 250 ms instead of 100, which is above TCP's shortest retransmission timeout.
+
+| model path; sectors/s of the worst and the median of 20 seeds | before | after |
+|---|--:|--:|
+| Ordered jitter of 20 ms from one source | 396; 749 | 14,974; 31,919 |
+| 60% of the requests stall for 200 ms | 76; 768 | 53,657; 81,136 |
+| 80% of them | 49; 112 | 67; 33,663 |
+| 60% of them, ordered | 67; 271 | 105; 414 |
+| Jitter of 150 ms | 52; 18,223 | 12,282; 34,442 |
+| The same, ordered | 31; 176 | 161; 1,945 |
+
+Twelve other paths, from 10 Mbit/s to 1,000 flows, kept their used fraction and their queue to the printed digit.
+
+| tried | result |
+|---|---|
+| Every late round at the smallest window raises the floor | Flows adopt each other's queue: 119 ms instead of 59 with 13 flows at 100 Mbit/s |
+| A rise weight of a third or a half, not a quarter | Flows that start at different times exceeded their test's bound on the queue |
+| The floor rises only at the smallest window | 6,329 instead of 31,919 sectors/s under ordered jitter |
+| The floor only falls in drains | After the loss had ended, a queue of 106 ms stayed for good at 5 Gbit/s |
+| It is also limited by the jitter, but never dropped | Past loss doubled the queue on a path with moderate jitter. A test covers that |
+
+On the delay line, with 30,000 sectors and an MTU of 1,500, the three signers ran at once on six CPUs, at a load average of about 180. Only the signer had the change.
+
+| seconds | 0.4.0 | before | after |
+|---|---|---|---|
+| Load, 2 ms, 5% loss | 9.3, 8.2, 8.2 | 5.2, 15.7, 15.1 | 11.7, 5.2, 10.1 |
+| Load, 2 ms, 3% loss | 5.6, 5.0, 7.1 | 15.1, 14.5, 3.0 | 4.8, 5.6, 2.6 |
+| Load, 10 ms, jitter 40 ms | 19.5, over 25, 20.3 | over 25, three times | 6.6, 13.3, 6.8 |
+| Load beside 12 busy loops and 2,000 calls/s | 3.9, 2.7 | over 20, 18.4 | 4.5, 6.5 |
+| Scan, the same | 3.8, 3.0 | over 20, twice | 6.7, 7.3 |
+
+**The cost.** During those scans the calls' median was 48 and 41 ms, against 32 and 24 before and 43 and 34 with 0.4.0. Beside scans at 100 and 200 Mbit/s without loss, their p99 was 105 and 85 ms, against 97 and 75 before, in one run each.
+A slow link with heavy loss now fills its queue. In the model's worst seed, the queue in the 2 s after the loss averaged 192 ms at 10 Mbit/s and 370 ms at 100 Mbit/s, against 17 and 2. It was back at its usual length 3 s later.
+
+**Still weak.** At 5% loss and on starved CPUs, 0.4.0 remains faster. If nearly every reply stalls, the delay looks like a standing queue, and the window stays small. The floor does not apply if the round trip exceeds the jitter.
 
 ## The signer's load and scans
 

@@ -3,6 +3,7 @@
 //! The window grows until the median latency exceeds a target above the path's unloaded latency, the base. It then
 //! drains the queue for one round, which measures the base again, and continues at the delivery rate times the base.
 //! The base is a median and not a minimum, because on a path with jitter the minimum is an outlier.
+//! A latency that persists at the smallest window is not the window's queue, and raises the target.
 
 #[cfg(test)]
 mod tests;
@@ -37,6 +38,12 @@ const MAX_SAMPLE_COUNT: usize = 256;
 /// After this many samples above the target with the smallest window, the path counts as longer. Flows with a higher
 /// target drain within that time, and so reveal a queue of theirs.
 const PATH_CHANGE_SAMPLE_COUNT: usize = 64;
+/// The target floor follows this multiple of a round's highest latency, with these weights.
+const FLOOR_RATIO: f64 = 1.5;
+const FLOOR_RISE_WEIGHT: f64 = 0.25;
+const FLOOR_FALL_WEIGHT: f64 = 0.125;
+/// The floor counts up to this many times the jitter above the base, and only while the jitter exceeds the lowest latency.
+const FLOOR_JITTER_FACTOR: u32 = 4;
 
 /// Sizes are in a unit of the caller's choice, such as bytes, sectors or requests.
 #[derive(Clone, Copy, Debug)]
@@ -45,7 +52,7 @@ pub struct FlowLimits {
     pub min_size: usize,
     pub initial_size: usize,
     pub max_size: usize,
-    /// The target never exceeds the lowest latency by more than this. Keep it below the caller's retry timeout.
+    /// The target never exceeds the base by more than this. Keep it below the caller's retry timeout.
     pub max_queue_delay: Duration,
 }
 
@@ -81,6 +88,8 @@ struct PathEstimate {
     /// The mean distance of a latency from the previous round's median. A standing queue adds little to it.
     jitter: Duration,
     last_median: Duration,
+    /// The lowest target. Zero until a delay that is no queue, such as a retransmission, occurs at the smallest window.
+    target_floor: Duration,
     /// The number and the lowest of the successive samples above the target with the smallest window.
     starved_samples: Option<(usize, Duration)>,
 }
@@ -108,11 +117,38 @@ impl PathEstimate {
         }
     }
 
+    /// `latencies` are ascending. A standing queue, also that of another flow, delays every request of a round. So a late
+    /// round raises the floor only if one of its replies took no longer than the base.
+    fn update_target_floor(
+        &mut self,
+        latencies: &[Duration],
+        is_late: bool,
+        is_smallest: bool,
+        is_drain: bool,
+    ) {
+        // A floor that outlasted the heavy jitter would lengthen the queue for the rest of the transfer.
+        if self.jitter < self.min_latency {
+            self.target_floor = Duration::ZERO;
+            return;
+        }
+        let sample = latencies[latencies.len() - 1].mul_f64(FLOOR_RATIO);
+        // Once the smallest window has shown such delays, they also count at larger ones, which meet more of them.
+        let may_rise = is_smallest || self.target_floor > self.base_latency;
+        let weight = match sample > self.target_floor {
+            true if may_rise && is_late && latencies[0] <= self.base_latency => FLOOR_RISE_WEIGHT,
+            false if is_smallest || is_drain => FLOOR_FALL_WEIGHT,
+            _ => return,
+        };
+        self.target_floor = self.target_floor.mul_f64(1.0 - weight) + sample.mul_f64(weight);
+    }
+
     fn get_target_latency(&self, max_queue_delay: Duration) -> Duration {
         let [min_delay, max_delay] =
             [MIN_QUEUE_DELAY_RATIO, MAX_QUEUE_DELAY_RATIO].map(|ratio| self.base_latency.mul_f64(ratio));
-        let target = self.base_latency + (2 * self.jitter).clamp(min_delay, max_delay).max(MIN_QUEUE_DELAY);
-        target.min(self.min_latency.saturating_add(max_queue_delay))
+        let queue_delay = (2 * self.jitter).clamp(min_delay, max_delay).max(MIN_QUEUE_DELAY);
+        let floor_delay =
+            self.target_floor.saturating_sub(self.base_latency).min(self.jitter * FLOOR_JITTER_FACTOR);
+        self.base_latency + queue_delay.max(floor_delay).min(max_queue_delay)
     }
 
     /// The fraction of a window with `latency` that was not queued.
@@ -229,6 +265,7 @@ impl FlowWindow {
             min_latency: median,
             jitter: median / 3,
             last_median: median,
+            target_floor: Duration::ZERO,
             starved_samples: None,
         });
         path.min_latency = path.min_latency.min(latencies[0]);
@@ -238,11 +275,14 @@ impl FlowWindow {
         }
         path.last_median = median;
         // The base may stem from a transient, such as an attach.
-        if !matches!(self.phase, Phase::Drain { .. }) {
+        let is_drain = matches!(self.phase, Phase::Drain { .. });
+        if !is_drain {
             path.base_latency = path.base_latency.min(median.mul_f64(MAX_BASE_RATIO));
         }
         let is_queued = median > path.get_target_latency(limits.max_queue_delay);
-        path.detect_longer_path(latencies, is_queued && size < 2.0 * limits.min_size as f64);
+        let is_smallest = size < 2.0 * limits.min_size as f64;
+        path.update_target_floor(latencies, is_queued, is_smallest, is_drain);
+        path.detect_longer_path(latencies, is_queued && is_smallest);
 
         let was_queued = std::mem::take(&mut self.was_queued);
         match &mut self.phase {

@@ -205,6 +205,61 @@ fn a_source_that_stalls_a_third_of_the_requests_does_not_collapse_the_window() {
     assert!(report.utilization > 0.15, "{report:?}");
 }
 
+/// The sectors per second of 20 seeds, ascending.
+fn measure_rates(path: Path, seconds: f64) -> Vec<u32> {
+    let mut rates = Vec::from_iter((0..20).map(|seed| {
+        (Model::new(1, seed).run_path(path, seconds).utilization * path.sectors_per_ms * 1e3) as u32
+    }));
+    rates.sort_unstable();
+    rates
+}
+
+/// The smallest window delivers 360 and 65 sectors per second on these paths.
+#[test]
+fn retransmissions_that_delay_most_requests_do_not_hold_the_window_at_its_minimum() {
+    let fast_retransmissions = Path { source_count: 1, is_ordered: true, ..create_path(GBIT_5, 2.0, 20.0) };
+    let retransmission_timeouts = Path { stall_ratio: 0.6, ..create_path(GBIT_5, 2.0, 0.3) };
+    for (path, seconds) in [(fast_retransmissions, 10.0), (retransmission_timeouts, 30.0)] {
+        let rates = measure_rates(path, seconds);
+        assert!(rates[0] > 10_000, "{path:?}: {rates:?}");
+    }
+}
+
+/// The smallest window delivers 18 sectors per second on this path.
+#[test]
+fn jitter_above_the_max_queue_delay_does_not_hold_the_window_at_its_minimum() {
+    let rates = measure_rates(create_path(GBIT_5, 2.0, 150.0), 120.0);
+    assert!(rates[0] > 10_000, "{rates:?}");
+}
+
+#[test]
+fn the_queue_becomes_short_again_when_the_retransmissions_end() {
+    for (sectors_per_ms, max_queue_ms) in [(MBIT_10, 27.0), (MBIT_100, 3.0), (GBIT_5, 2.0)] {
+        for seed in 0..10 {
+            let (mut model, path) = (Model::new(1, seed), create_path(sectors_per_ms, 2.0, 0.0));
+            model.run_path(Path { stall_ratio: 0.6, jitter_ms: 0.3, ..path }, 20.0);
+            model.run_path(path, 10.0);
+            let report = model.run_path(path, 10.0);
+            assert!(report.queue_ms < max_queue_ms, "{path:?}, seed {seed}: {report:?}");
+        }
+    }
+}
+
+#[test]
+fn earlier_retransmissions_do_not_raise_the_queue_on_a_path_with_moderate_jitter() {
+    let path = create_path(GBIT_5 / 5.0, 4.0, 1.0);
+    let [queue_ms, expected_queue_ms] = [0.6, 0.0].map(|stall_ratio| {
+        let reports = (0..10).map(|seed| {
+            let mut model = Model::new(1, seed);
+            model.run_path(Path { stall_ratio, ..path }, 10.0);
+            model.run_path(path, 5.0);
+            model.run_path(path, 10.0)
+        });
+        reports.map(|report| report.queue_ms).sum::<f64>() / 10.0
+    });
+    assert!(queue_ms < 1.1 * expected_queue_ms, "{queue_ms} ms against {expected_queue_ms} ms");
+}
+
 /// Delivers `open_size` every 10 ms, in requests of the smallest size, and returns the time after the last.
 fn deliver_rounds(
     window: &mut FlowWindow,

@@ -17,7 +17,8 @@ const MAX_BATCH_COUNT: usize = 64;
 const MIN_BATCH_DIVISOR: usize = 16;
 /// A reply occupies a link for its whole length, so a batch is at most this fraction of the window.
 const WINDOW_DIVISOR: usize = 4;
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// Above TCP's shortest retransmission timeout of 200 ms, and below `MAX_BATCH_AGE`.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// At most `BATCHES_PER_LATENCY_STEP` full batches are open for each whole step of the lowest latency, and below one. On a
 /// short path, more would take the callers' CPUs before their own latency rises (`journal/kill-during-the-load.md`).
 const LATENCY_STEP: Duration = Duration::from_micros(400);
