@@ -225,6 +225,15 @@ fn retransmissions_that_delay_most_requests_do_not_hold_the_window_at_its_minimu
     }
 }
 
+/// Nearly every reply then takes 200 ms, which looks like a standing queue.
+#[test]
+#[should_panic(expected = "the window stays near its minimum")]
+fn stalls_that_also_delay_later_replies_do_not_hold_the_window_at_its_minimum() {
+    let rates =
+        measure_rates(Path { stall_ratio: 0.6, is_ordered: true, ..create_path(GBIT_5, 2.0, 0.3) }, 30.0);
+    assert!(rates[0] > 10_000, "the window stays near its minimum: {rates:?}");
+}
+
 /// The smallest window delivers 18 sectors per second on this path.
 #[test]
 fn jitter_above_the_max_queue_delay_does_not_hold_the_window_at_its_minimum() {
