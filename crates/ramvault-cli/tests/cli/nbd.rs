@@ -6,14 +6,15 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crate::support::{Signal, TestCluster, run_with_input, send_signal};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+/// By default, a server that is idle during an outage closes before a slow client has connected.
+const LONG_FENCE_TIMEOUT: &str = "--fence-seconds=600";
 const HOME_COUNT: usize = 2;
 const SECTOR_COUNT: u64 = 4096;
 const SIZE: usize = SECTOR_COUNT as usize * ramvault::SECTOR_BYTES;
@@ -22,24 +23,29 @@ const SIZE: usize = SECTOR_COUNT as usize * ramvault::SECTOR_BYTES;
 struct Export {
     server: Child,
     directory: tempfile::TempDir,
-    /// The server has logged that it holds a request.
-    is_holding: Arc<AtomicBool>,
+    /// The server's first log line about holding a request.
+    hold_line: Arc<OnceLock<String>>,
 }
 
 impl Export {
     fn start(cluster: &TestCluster) -> Self {
+        Self::start_with(cluster, &[])
+    }
+
+    fn start_with(cluster: &TestCluster, arguments: &[&str]) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut command = cluster.command("nbd");
+        command.args(arguments);
         command.arg("--force").arg("--socket").arg(directory.path().join("socket")).stderr(Stdio::piped());
         let mut server = command.spawn().unwrap();
         let log = BufReader::new(server.stderr.take().unwrap()).lines().map_while(Result::ok);
         let mut log = log.inspect(|line| eprintln!("nbd: {line}"));
         assert!(log.any(|line| line.starts_with("Serving")), "the server exited before it served");
-        let is_holding = Arc::new(AtomicBool::new(false));
-        let flag = is_holding.clone();
+        let hold_line = Arc::new(OnceLock::new());
+        let first_line = hold_line.clone();
         let holds = log.filter(|line| line.contains("holding NBD requests"));
-        std::thread::spawn(move || holds.for_each(|_| flag.store(true, Ordering::Relaxed)));
-        Self { server, directory, is_holding }
+        std::thread::spawn(move || holds.for_each(|line| _ = first_line.set(line)));
+        Self { server, directory, hold_line }
     }
 
     fn wait_for_failure(&mut self) {
@@ -191,7 +197,8 @@ fn a_lost_array_gives_io_errors_and_no_data() {
 #[test]
 fn nbd_short_outage() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
-    let export = Export::start(&cluster);
+    // Half of the outage, which also gives the clients time to connect.
+    let export = Export::start_with(&cluster, &["--fence-seconds=6"]);
     assert!(export.run_qemu_io(&["write -P 1 0 8k"]).0);
     let pids: Vec<_> = (0..2).flat_map(|array| (0..6).map(move |slot| (array, slot))).collect();
     let pids: Vec<_> = pids.into_iter().map(|(array, slot)| cluster.get_pid(array, slot)).collect();
@@ -218,7 +225,7 @@ fn stop_during_outage(cluster: &TestCluster, export: &Export, request: &str) -> 
     pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
     let (succeeded, output) = std::thread::scope(|scope| {
         let client = scope.spawn(|| export.run_qemu_io(&[request]));
-        crate::support::wait_until("the request is held", || export.is_holding.load(Ordering::Relaxed));
+        crate::support::wait_until("the request is held", || export.hold_line.get().is_some());
         send_signal(export.server.id(), Signal::TERM);
         client.join().unwrap()
     });
@@ -229,7 +236,7 @@ fn stop_during_outage(cluster: &TestCluster, export: &Export, request: &str) -> 
 #[test]
 fn a_server_without_a_sector_in_memory_exits_during_an_outage() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
-    let mut export = Export::start(&cluster);
+    let mut export = Export::start_with(&cluster, &[LONG_FENCE_TIMEOUT]);
     let pids = stop_during_outage(&cluster, &export, "read 0 4k");
     crate::support::wait_until("the server exits", || export.server.try_wait().unwrap().is_some());
     assert!(export.server.wait().unwrap().success());
@@ -238,9 +245,19 @@ fn a_server_without_a_sector_in_memory_exits_during_an_outage() {
 
 #[test]
 fn a_server_stops_during_an_outage() {
-    let cluster = TestCluster::start(1, SECTOR_COUNT);
-    let mut export = Export::start(&cluster);
-    let pids = stop_during_outage(&cluster, &export, "write 0 4k");
+    // The outage can keep the server from sending the write, which then leaves nothing to wait for.
+    let start_open_write = || {
+        let cluster = TestCluster::start(1, SECTOR_COUNT);
+        let export = Export::start_with(&cluster, &[LONG_FENCE_TIMEOUT]);
+        let pids = stop_during_outage(&cluster, &export, "write 0 4k");
+        if export.hold_line.get().unwrap().contains("the write was sent") {
+            return Some((cluster, export, pids));
+        }
+        pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+        None
+    };
+    let (_cluster, mut export, pids) =
+        std::iter::repeat_with(start_open_write).take(10).flatten().next().expect("no write was sent");
     // A majority seal could commit the open write without its body, which only the server has.
     // The sleep exceeds every bounded wait of the exit.
     std::thread::sleep(Duration::from_secs(4));
@@ -272,7 +289,7 @@ fn an_idle_server_exits_if_the_cache_array_does_not_confirm_it() {
 #[test]
 fn a_server_that_is_stopped_during_its_attach_gives_it_up() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
-    let export = Export::start(&cluster);
+    let export = Export::start_with(&cluster, &[LONG_FENCE_TIMEOUT]);
     let pids: Vec<_> = cluster.get_status().iter_members().filter_map(|member| member.pid).collect();
     pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
     let socket_path = export.get_path("standby");
