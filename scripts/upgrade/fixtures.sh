@@ -98,6 +98,21 @@ start_host() {
   host_pids[$2]=$!
 }
 
+# `start_host` does not wait, and `status` succeeds without a host whose slots vote.
+are_running_hosts_listening() {
+  local pid listeners
+  listeners=$(ss --listening --tcp --numeric --processes)
+  for pid in "${host_pids[@]}"; do
+    [[ ! -e /proc/$pid || $listeners == *"pid=$pid,"* ]] || return 1
+  done
+}
+
+# Usage: wait_for_status RAMVAULT
+wait_for_status() {
+  wait_until are_running_hosts_listening
+  wait_until "$1" status
+}
+
 # Usage: upgrade_hosts RAMVAULT
 # A signal takes the place of `systemctl restart`.
 upgrade_hosts() {
@@ -107,7 +122,7 @@ upgrade_hosts() {
     kill "${host_pids[$name]}"
     wait "${host_pids[$name]}" || true
     start_host "$1" "$name"
-    wait_until "$1" status
+    wait_for_status "$1"
   done
 }
 

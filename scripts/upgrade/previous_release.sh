@@ -75,7 +75,7 @@ add_volume() {
   kill "${host_pids[h1]}"
   wait "${host_pids[h1]}" || true
   start_host "$new" h1
-  wait_until "$new" status
+  wait_for_status "$new"
   wait_until "$new" status --dir added
   [[ $("$new" read --dir added 1 | head -n 1) == second ]] || fail_check "the added volume lost its sector"
   "$new" down --dir added --yes
@@ -215,7 +215,7 @@ boot_retired_host() {
   for name in "${host_names[@]:1}"; do
     start_host "$new" "$name"
   done
-  wait_until "$new" status
+  wait_for_status "$new"
 }
 
 check_retired_host_beside_old_enclaves() {
@@ -284,7 +284,7 @@ check_crash_while_other_daemons_are_down() {
   for name in "${host_names[@]:1}"; do
     start_host "$new" "$name"
   done
-  wait_until "$new" status
+  wait_for_status "$new"
   erase_volume "$new" --force
 }
 
@@ -321,7 +321,7 @@ check_retired_host_that_saw_its_members_exit() {
   for name in "${host_names[@]:1}"; do
     start_host "$new" "$name"
   done
-  wait_until "$new" status
+  wait_for_status "$new"
   erase_volume "$new" --force
 }
 
@@ -338,12 +338,12 @@ check_healing_after_interrupted_command() {
       "$name/hosts/$name/state.json" >"$name/hosts/$name/votes.json"
     start_host "$new" "$name"
   done
-  wait_until "$new" status
+  wait_for_status "$new"
   kill_host h1
   wait_until "$new" status
   jq --exit-status '.accepted != null' h2/hosts/h2/votes.json >/dev/null || fail_check "h2 has no accepted proposal"
   start_host "$new" h1
-  wait_until "$new" status
+  wait_for_status "$new"
   erase_volume "$new" --force
 }
 
