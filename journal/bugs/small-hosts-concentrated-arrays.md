@@ -24,6 +24,13 @@ With ample memory, the plans of 660 fleets and policies (5 to 59 hosts, 3 or mor
 
 **Cost.** Such a volume now has a reduced reserve, which can pause writes while a member is silent. Overlapping groups give more combinations of four failures that lose an array, instead of combinations of two.
 
+**What a model tester then found.**
+
+- The first version also refused to add a volume to a running group that was narrower than the fleet now permits. The new group took the enclaves of the running volume's standbys, which fell from 9 to 3, and a dead host no longer healed. That part is undone.
+- `--hosts-from` counted 9 unused hosts of one domain as 9, and put a home on 7 hosts, as 0.4.0 does. It now counts at most the domain's limit: `an_added_volume_shares_enclaves_if_the_unused_hosts_are_mostly_in_one_domain`.
+- On 7 large and 9 small hosts, the wider plan has no standbys. That stays, because the narrow plan lost data with two failures.
+- With a domain of one host, 4,096 arrays take 7 s of CPU on 90 hosts and 13 s on 1,000 for the first of two passes, in a development build. Release 0.4.0 takes 0.04 and 0.34 s.
+
 **Still open.**
 
 - If small hosts cannot hold one member of every array even at the least reserve, the groups fill them in order, and the last ones leave out all of them. Taking turns would span more hosts.

@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 use ramvault_enclave::control::MAX_MEMBERS;
 
 use super::groups::{GroupPlan, MAX_ENCLAVE_BYTES};
-use super::spread::check_spread;
+use super::spread::count_usable_hosts;
 use super::{ArrayShape, CandidateHost, PlacementError, Planner};
 
 #[derive(Clone, Debug, Default)]
@@ -112,7 +112,8 @@ impl Addition<'_> {
         let mut candidates = self.candidates.clone();
         candidates
             .retain(|host| !avoided_hosts.contains(&host.name) && host.has_capacity(shape.member_bytes));
-        candidates.len() >= shape.slot_count && self.start_group(max_count, candidates).is_ok()
+        count_usable_hosts(&candidates, shape.domain_limit) >= shape.slot_count
+            && self.start_group(max_count, candidates).is_ok()
     }
 
     /// Starts a group on `candidates` with as many of the next `max_count` arrays as fit.
@@ -155,12 +156,6 @@ impl Addition<'_> {
     fn count_fitting_arrays(&self, group: &HostedGroup) -> usize {
         let shape = self.shapes[self.next_array];
         if !group.is_open || !group.shapes.iter().any(|other| other.has_same_geometry(&shape)) {
-            return 0;
-        }
-        let locate_host = |name: &String| self.candidates.iter().find(|host| host.name == *name);
-        let hosts = group.hosts.iter().take(shape.slot_count).filter_map(locate_host);
-        let locations = Vec::from_iter(hosts.map(CandidateHost::get_location));
-        if check_spread(&locations, &self.candidates, shape.domain_limit, shape.spread_tolerance).is_err() {
             return 0;
         }
         let host_bytes = self.candidates.iter().filter_map(|host| {

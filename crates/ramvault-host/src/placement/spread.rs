@@ -5,6 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{ArrayShape, CandidateHost, Location, PlacementError};
 
+/// Returns how many of `candidates` one array can span with at most `domain_limit` members per domain.
+pub(super) fn count_usable_hosts(candidates: &[CandidateHost], domain_limit: usize) -> usize {
+    let mut host_counts = BTreeMap::<&str, usize>::new();
+    candidates.iter().for_each(|host| *host_counts.entry(&host.domain).or_default() += 1);
+    host_counts.values().map(|&count| count.min(domain_limit)).sum()
+}
+
 /// Refuses `locations` if their hosts and domains are together more than `tolerance` fewer than `candidates` with
 /// unlimited capacity permit.
 pub(super) fn check_spread(
@@ -13,10 +20,9 @@ pub(super) fn check_spread(
     domain_limit: usize,
     tolerance: usize,
 ) -> Result<(), PlacementError> {
-    let mut host_counts = BTreeMap::<&str, usize>::new();
-    candidates.iter().for_each(|host| *host_counts.entry(&host.domain).or_default() += 1);
-    let usable_host_count: usize = host_counts.values().map(|&count| count.min(domain_limit)).sum();
-    let max_spread = usable_host_count.min(locations.len()) + host_counts.len().min(locations.len());
+    let max_host_count = count_usable_hosts(candidates, domain_limit);
+    let max_domain_count = count_usable_hosts(candidates, 1);
+    let max_spread = max_host_count.min(locations.len()) + max_domain_count.min(locations.len());
     let host_count = BTreeSet::from_iter(locations.iter().map(|location| &location.host)).len();
     let domain_count = BTreeSet::from_iter(locations.iter().map(|location| &location.domain)).len();
     match max_spread.saturating_sub(host_count + domain_count) <= tolerance {
