@@ -78,6 +78,11 @@ In the first second, 4 ms of the lowest latency now count as a queue. A rule tha
 
 The reads have two causes, and both stay. In four runs of 2 s they reached 374,000 to 382,000/s. Without the [confirmation before an eviction](only-copy.md) that was 402,000 to 422,000, and without the [batches' interval](overload.md#what-remains) 404,000 to 411,000, on 4 cores more. Without these, the rounds and the yields, it was 443,000 to 452,000.
 
+## Result
+
+[Against 9a66ad0d](../docs/performance.md#results), with the release profile, the plain program's worst second fell from 27 and 30 ms to 6.8 and 5.9. **The p99 of a whole run did not improve**, and neither did a kill during the load.
+`bench`'s fourth and fifth seconds are faster, but its first one is slower, which is not traced. The load's window and the read rounds changed in the same commits.
+
 ## What stands in the way
 
 - **A p99 of 1.4 ms.** The loaded volume alone has 1.2 to 1.4 ms. Before that, a tenth of the updates are cold, and with the load paused their seconds have a p99 of 1.5 to 1.9 ms. The first second is nearly all first reads of hot sectors, with a median of 2 ms.
