@@ -630,3 +630,10 @@ fn an_array_beyond_its_fault_limit_seals_or_is_reported_as_lost() {
     });
     assert!(is_decided, "the joiner neither votes nor reports that it is blocked");
 }
+
+/// Open bug, not traced (`journal/bugs/write-failed-at-a-late-majority-seal.md`).
+#[test]
+#[should_panic(expected = "got Err(OutcomeUnknown(Timeout(MajoritySeal")]
+fn a_write_succeeds_if_its_home_seals_after_the_faults_have_ended() {
+    ramvault_simulator::run_seed(27_021_189_821, Default::default());
+}
