@@ -131,6 +131,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         runtime.block_on(fill_volume(volume))?;
         volume = runtime.block_on(Volume::attach(&credential, &addresses))?;
     }
-    println!("{}", measure_updates(&runtime, volume, Duration::from_secs(seconds.get().into())));
-    Ok(())
+    println!("{}", measure_updates(&runtime, volume.clone(), Duration::from_secs(seconds.get().into())));
+    Ok(runtime.block_on(volume.close())?)
 }
