@@ -13,7 +13,7 @@ from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 class MessageHook(BuildHookInterface[Any]):
     def initialize(self, version: str, build_data: dict[str, Any]) -> None:
         self.output_directory = Path(tempfile.mkdtemp())
-        shutil.copytree(Path(self.root, "../proto"), self.output_directory, dirs_exist_ok=True)
+        shutil.copytree(Path(self.root, "proto"), self.output_directory, dirs_exist_ok=True)
         options = ["--proto_path=.", "--python_out=.", "--pyi_out=.", "ramvault/v1/volume.proto"]
         subprocess.run(
             [sys.executable, "-m", "grpc_tools.protoc", *options], cwd=self.output_directory, check=True

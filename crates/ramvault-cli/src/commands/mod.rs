@@ -42,7 +42,7 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Start a local cluster with a new volume in the background
     Up(up::Arguments),
-    /// Stop every enclave, which erases the volume
+    /// Erase the volume, and stop the enclaves that no other volume uses
     Down(down::Arguments),
     /// Show each array's state; fails unless all are healthy
     Status(status::Arguments),

@@ -1,6 +1,6 @@
 //! The promises against a hostile host, on real processes behind the fault-injecting proxy.
 //!
-//! The ignored tests are the full sizes: `cargo test --test hostile_host -- --ignored --nocapture`.
+//! `scripts/test-full-size` runs the ignored tests.
 
 mod command;
 mod confidentiality;

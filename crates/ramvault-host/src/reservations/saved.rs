@@ -2,6 +2,7 @@
 //!
 //! Each host keeps one small file in a directory that all users of the machine share. Later releases must keep its format.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::{IpAddr, UdpSocket};
 use std::os::unix::fs::MetadataExt;
@@ -50,12 +51,11 @@ impl SavedReservation {
             0 => remove_path(&path),
             _ => save_json(&path, self, 0o644),
         }?;
-        let mut others = iter_files(directory).filter(|(other_path, _)| *other_path != path);
-        others.try_for_each(|(other_path, other)| {
-            match other.is_current(&other_path) && self.is_superseding(&other, &is_listed) {
-                true => remove_path(&other_path),
-                false => Ok(()),
-            }
+        let current_files = iter_current_files(directory, load_volume);
+        let mut others = current_files.filter(|(other_path, _)| *other_path != path);
+        others.try_for_each(|(other_path, other)| match self.is_superseding(&other, &is_listed) {
+            true => remove_path(&other_path),
+            false => Ok(()),
         })
     }
 
@@ -67,14 +67,6 @@ impl SavedReservation {
         let (hash, nanoseconds) =
             (compute_path_hash(&self.state_path), creation_time.unwrap_or_default().as_nanos());
         Ok(format!("{FILE_PREFIX}{hash}-{:x}-{nanoseconds:x}.json", metadata.ino()))
-    }
-
-    /// Returns false if the file at `path` is of another directory than the one that has its `state_path` here. A
-    /// restored directory has another inode, and the same volume.
-    fn is_current(&self, path: &Path) -> bool {
-        self.get_file_name().ok().is_none_or(|name| path.ends_with(name))
-            || Layout::load(&self.state_path)
-                .is_ok_and(|layout| VolumeId(layout.volume_id).to_string() == self.volume)
     }
 
     /// Returns whether no daemon will update `other`. It is this host's under another spelling of the cluster
@@ -95,8 +87,8 @@ impl SavedReservation {
 
     /// Returns those of the hosts that could start on this machine, each with its file.
     pub(super) fn list_all() -> Vec<(PathBuf, Self)> {
-        iter_files(&get_directory())
-            .filter(|(path, saved)| may_exist(&saved.state_path) && saved.is_current(path))
+        iter_current_files(&get_directory(), load_volume)
+            .filter(|(_, saved)| may_exist(&saved.state_path))
             .filter(|(_, saved)| UdpSocket::bind((saved.ip, 0)).is_ok())
             .collect()
     }
@@ -116,6 +108,26 @@ fn iter_files(directory: &Path) -> impl Iterator<Item = (PathBuf, SavedReservati
             && entry.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_FILE_BYTES)
     });
     entries.filter_map(|entry| Some((entry.path(), load_json(&entry.path()).ok()?)))
+}
+
+/// Omits each file of another directory than the one that has its `state_path` here. A restored directory has another
+/// inode, and the same volume.
+///
+/// Deleted deployments can leave thousands of files with one `state_path`, so `load_volume` gets each path once.
+fn iter_current_files(
+    directory: &Path,
+    mut load_volume: impl FnMut(&Path) -> Option<String>,
+) -> impl Iterator<Item = (PathBuf, SavedReservation)> {
+    let mut volumes = BTreeMap::<PathBuf, _>::new();
+    iter_files(directory).filter(move |(path, saved)| {
+        saved.get_file_name().ok().is_none_or(|name| path.ends_with(name))
+            || volumes.entry(saved.state_path.clone()).or_insert_with_key(|path| load_volume(path)).as_ref()
+                == Some(&saved.volume)
+    })
+}
+
+fn load_volume(state_path: &Path) -> Option<String> {
+    Some(VolumeId(Layout::load(state_path).ok()?.volume_id).to_string())
 }
 
 /// Another user's directory is unreadable.
@@ -139,10 +151,27 @@ mod tests {
             std::fs::rename(&host_path, root.path().join(volume)).unwrap();
         }
         std::fs::rename(root.path().join("first"), &host_path).unwrap();
-        let files = iter_files(root.path()).map(|(path, saved)| (saved.is_current(&path), saved.volume));
-        let mut files = Vec::from_iter(files);
-        files.sort();
-        assert_eq!(files, [(false, "second".to_owned()), (true, "first".to_owned())]);
+        assert_eq!(iter_files(root.path()).count(), 2);
+        let volumes = iter_current_files(root.path(), load_volume).map(|(_, saved)| saved.volume);
+        assert_eq!(Vec::from_iter(volumes), ["first"]);
+    }
+
+    #[test]
+    fn the_files_of_deleted_directories_cost_one_load_of_the_layout() {
+        let root = tempfile::tempdir().unwrap();
+        let (state_path, ip) = (root.path().join("state.json"), [10, 0, 0, 1].into());
+        for index in 0..20 {
+            let saved =
+                SavedReservation { volume: index.to_string(), bytes: 1, state_path: state_path.clone(), ip };
+            save_json(&root.path().join(format!("{FILE_PREFIX}{index}.json")), &saved, 0o644).unwrap();
+        }
+        let mut load_count = 0;
+        let files = iter_current_files(root.path(), |_| {
+            load_count += 1;
+            Some("7".to_owned())
+        });
+        assert_eq!(Vec::from_iter(files.map(|(_, saved)| saved.volume)), ["7"]);
+        assert_eq!(load_count, 1);
     }
 
     #[test]

@@ -259,7 +259,7 @@ fn transfers_conserve_the_total_under_a_hostile_host() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "full size"]
 fn transfers_between_three_signers_conserve_the_total_under_a_hostile_host() {
     (1..=3).for_each(|seed| run_hostile_host(3, 30, seed));
 }
