@@ -110,10 +110,13 @@ pub enum ArrayEvent {
     /// fixed epoch waits for the end of an import.
     WrongLifecycle(Lifecycle),
     LifecycleChanged,
-    /// A majority seal may have lost the body of any write that was submitted before this event, so that its sector
-    /// reads as corrupt. The open ones still commit, which then proves only their versions and headers.
+    /// A majority seal may have lost the body of any write that it has kept, so that its sector reads as corrupt.
+    /// The open ones still commit, which then proves only their versions and headers.
     /// It precedes `Fenced` if one record shows both.
-    MajoritySealed,
+    MajoritySealed {
+        /// The last unacknowledged write that the seal has kept, or 0. Each later one is sent again in full.
+        last_kept_token: u64,
+    },
     /// The array has a quorum, and the attach waits until its connected owner has restored it or has stayed silent.
     AwaitingRestore,
     Committed {

@@ -61,9 +61,14 @@ impl Barrier {
         }
     }
 
-    /// It may include closed operations, and one operation several times.
-    pub fn list_waiters(&self) -> Vec<OperationId> {
-        self.waiters.iter().flat_map(|(_, ids)| ids).copied().collect()
+    /// Returns the waiters through `last_token`. It may include closed operations, and one operation several times.
+    pub fn list_waiters(&self, last_token: u64) -> Vec<OperationId> {
+        self.waiters
+            .iter()
+            .take_while(|(token, _)| *token <= last_token)
+            .flat_map(|(_, ids)| ids)
+            .copied()
+            .collect()
     }
 
     pub fn remove_closed_waiters<C>(&mut self, scheduler: &Scheduler<C>) {

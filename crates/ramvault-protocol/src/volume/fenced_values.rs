@@ -117,7 +117,7 @@ impl<C> VolumeState<C> {
         let Some(values) = &mut self.fenced_values else { return };
         let Some(kept) = values.kept_arrays.get_mut(&array) else { return };
         match (event, kept.phase) {
-            (ArrayEvent::MajoritySealed, _) => kept.phase = Phase::Restoring { next_index: 0 },
+            (ArrayEvent::MajoritySealed { .. }, _) => kept.phase = Phase::Restoring { next_index: 0 },
             (ArrayEvent::Fenced { .. } | ArrayEvent::WrongLifecycle(_), Phase::Restoring { .. }) => {
                 kept.phase = Phase::AwaitingOffer
             }

@@ -197,6 +197,8 @@ impl<C> VolumeState<C> {
 
     fn fail_load_waiters(&mut self, key: EntryKey, error: &VolumeError) {
         if matches!(error, VolumeError::Corrupt(_)) {
+            // The first corrupt sector permits direct writes with `AlwaysCache`.
+            self.lines.should_wake_waiters |= self.corrupt_sectors.is_empty();
             self.corrupt_sectors.insert(SectorIndex(self.sectors[key].sector));
         }
         for id in mem::take(&mut self.sectors[key].load_waiters) {

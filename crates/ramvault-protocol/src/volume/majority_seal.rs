@@ -22,7 +22,7 @@ impl<C> VolumeState<C> {
         }
     }
 
-    pub(super) fn handle_majority_seal(&mut self, array: usize) {
+    pub(super) fn handle_majority_seal(&mut self, array: usize, last_kept_token: u64) {
         // A migration must not activate a home that has lost verified bodies. The next one copies them again.
         if self.serving_config.is_some() && array != self.layout.cache_array() {
             let array = self.layout.get_array_name(array);
@@ -30,7 +30,7 @@ impl<C> VolumeState<C> {
         }
         self.protect_values(array);
         self.start_scan(array, ScanPurpose::Restore);
-        // The commit of a write that is open now proves only its header. So it frees no line and answers no caller.
+        // The commit of an open write that the seal has kept proves only its header. So it frees no line and answers no caller.
         for (key, version) in self.arrays[array].cancel_open_write_backs() {
             self.repeat_write_back(key, version);
         }
@@ -38,7 +38,7 @@ impl<C> VolumeState<C> {
             self.rewrite_sector(array, key);
         }
         let cause = UnavailableCause::MajoritySeal { array: self.layout.get_array_name(array) };
-        for id in self.arrays[array].commits.list_waiters() {
+        for id in self.arrays[array].commits.list_waiters(last_kept_token) {
             if self.scheduler.is_open(id) && self.scheduler[id].is_sent {
                 self.fail_operation(id, VolumeError::OutcomeUnknown(UnknownCause::Timeout(cause.clone())));
             }

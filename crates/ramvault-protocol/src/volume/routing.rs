@@ -129,8 +129,13 @@ impl<C> VolumeState<C> {
             || self.config.write_routing == WriteRouting::Automatic
                 && (target.is_discard
                     || self.get_open_direct_write(target.entry, cache).is_some()
-                    || !self.lines.waiters.is_empty()
-                    || !self.has_lines_for(id))
+                    || !self.lines.waiters.is_empty())
+            || self.may_bypass_full_cache() && !self.has_lines_for(id)
+    }
+
+    /// No eviction frees the line of a lost sector, so `AlwaysCache` could wait for ever beside one.
+    fn may_bypass_full_cache(&self) -> bool {
+        self.config.write_routing != WriteRouting::AlwaysCache || !self.corrupt_sectors.is_empty()
     }
 
     /// A lost home keeps its lines. So a batch within one home, which is atomic there too, neither exceeds that
@@ -138,7 +143,7 @@ impl<C> VolumeState<C> {
     fn should_write_batch_directly(&self, id: OperationId) -> bool {
         let targets = &self.scheduler[id].targets;
         let home = self.sectors[targets[0].entry].location.home;
-        self.config.write_routing != WriteRouting::AlwaysCache
+        self.may_bypass_full_cache()
             && targets.iter().all(|target| self.sectors[target.entry].location.home == home)
             && (self.arrays[home].dirty_count + targets.len() > self.lines.quota || !self.has_lines_for(id))
     }

@@ -268,7 +268,9 @@ impl<C> VolumeState<C> {
                 self.arrays[array].recovery.has_awaited_restore = true;
                 self.wake_recovery_waiters(array);
             }
-            ArrayEvent::MajoritySealed => self.handle_majority_seal(array),
+            ArrayEvent::MajoritySealed { last_kept_token } => {
+                self.handle_majority_seal(array, last_kept_token)
+            }
             ArrayEvent::Committed { .. } => {}
             ArrayEvent::Fenced { epoch } => {
                 self.fail_volume(VolumeError::Fenced { epoch });

@@ -138,7 +138,8 @@ impl ArrayWriter {
             self.restart_label_check();
         }
         if self.is_attached() && self.record.majority_segment > old_record.majority_segment {
-            self.events.push_back(ArrayEvent::MajoritySealed);
+            let last_kept_token = self.find_last_open_token(self.record.start);
+            self.events.push_back(ArrayEvent::MajoritySealed { last_kept_token });
         }
         self.check_owner();
         if self.is_attached() {

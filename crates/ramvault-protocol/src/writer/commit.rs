@@ -114,6 +114,21 @@ impl ArrayWriter {
         self.events.extend(last_token.map(|token| ArrayEvent::Committed { token }));
     }
 
+    /// Returns the token of the last unacknowledged write at or below `version`, or 0.
+    pub(super) fn find_last_open_token(&self, version: Version) -> u64 {
+        let indexes = (self.log.commit.0 + 1..=version.0.min(self.log.assigned.0))
+            .filter_map(|uncommitted| self.log.find_index(Version(uncommitted)));
+        let uncommitted_tokens = indexes.filter_map(|index| self.log.tail[index].last_write_token);
+        self.waiters
+            .acknowledgments
+            .back()
+            .map(|&(_, token)| token)
+            .into_iter()
+            .chain(uncommitted_tokens)
+            .max()
+            .unwrap_or(0)
+    }
+
     pub(super) fn find_version_held_by_all(&self) -> Version {
         self.iter_links().map(|(_, link)| link.tally.last).min().unwrap_or_default()
     }

@@ -28,7 +28,14 @@ impl Simulation {
             .signers
             .iter()
             .position(|signer| !signer.has_crashed && signer.connections[array].epoch == owner_epoch);
-        owner.into_iter().for_each(|owner| self.deliver_event(owner, array, ArrayEvent::MajoritySealed));
+        let Some(owner) = owner else { return };
+        let kept_tokens =
+            self.signers[owner].connections[array].events.iter().filter_map(|event| match event {
+                ArrayEvent::Acknowledged { token } => Some(*token),
+                _ => None,
+            });
+        let last_kept_token = kept_tokens.max().unwrap_or(0);
+        self.deliver_event(owner, array, ArrayEvent::MajoritySealed { last_kept_token });
     }
 
     /// A majority seal that keeps every open write of `signer`, and no body.

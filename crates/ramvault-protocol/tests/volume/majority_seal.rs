@@ -312,3 +312,42 @@ fn the_function_of_an_update_sees_only_values_that_commit() {
         "the function saw a value that never committed"
     );
 }
+
+/// The schedule of seed 27021997621 on 5397e833.
+#[test]
+fn a_write_goes_to_its_home_if_lost_sectors_have_every_line() {
+    for write_routing in [WriteRouting::Automatic, WriteRouting::AlwaysCache] {
+        let mut simulation =
+            Simulation::new(8, 1, 2, VolumeConfig { write_routing, ..VolumeConfig::default() });
+        let signer = simulation.attach_signer();
+        simulation.write_batch(signer, &[0, 1]);
+        simulation.signers[signer].has_crashed = true;
+        simulation.lose_all_bodies(signer, simulation.layout.cache_array());
+        let successor = simulation.attach_signer();
+        for sectors in [&[2][..], &[3, 4]] {
+            let write = simulation.write_batch(successor, sectors);
+            simulation.run_all_arrays(successor);
+            let result = simulation.get_result(write);
+            assert!(
+                matches!(result, Some(Ok(_))),
+                "{write_routing:?}: the write of {sectors:?} gave {result:?}"
+            );
+        }
+        assert_eq!(simulation.verify_successor().1, [0, 1]);
+    }
+}
+
+/// Open bug: journal/bugs/lost-sectors-kept-every-line.md.
+#[test]
+#[should_panic(expected = "the batch gets no line")]
+fn a_batch_across_homes_commits_although_lost_sectors_have_every_line() {
+    let mut simulation = Simulation::new(16, 2, 2, VolumeConfig::default());
+    let (signer, sectors) = (simulation.attach_signer(), [0, 1].map(|home| simulation.find_sectors(home)));
+    simulation.write_batch(signer, &[sectors[0][0], sectors[1][0]]);
+    crash_signer_and_lose_lines(&mut simulation, signer);
+    let (successor, lost_sectors) = simulation.verify_successor();
+    assert_eq!(lost_sectors.len(), 2);
+    let batch = simulation.write_batch(successor, &[sectors[0][1], sectors[1][1]]);
+    simulation.run_all_arrays(successor);
+    assert!(matches!(simulation.get_result(batch), Some(Ok(_))), "the batch gets no line");
+}

@@ -221,7 +221,7 @@ impl WriterHistory {
                     !(self.may_await_activation && matches!(lifecycle, Lifecycle::Importing { .. }));
             }
             ArrayEvent::LifecycleChanged
-            | ArrayEvent::MajoritySealed
+            | ArrayEvent::MajoritySealed { .. }
             | ArrayEvent::AwaitingRestore
             | ArrayEvent::BackupRecord(_) => {}
             ArrayEvent::Probed(_) | ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}

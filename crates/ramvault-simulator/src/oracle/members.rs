@@ -174,6 +174,7 @@ impl ArrayOracle {
         view.check_blocked_refill();
         self.scan_member(index, member);
         if self.views[index].status.role == Role::Prefilling || member.has_retained_table() {
+            // A candidate is checked against its own `applied`, which its sources' reports never exceed.
             self.check_erasure(&self.views[index], member.progress().applied);
         }
         self.check_missing_shards(&self.views[index], is_promoted);
@@ -352,8 +353,14 @@ impl ArrayOracle {
                 view.key
             );
         }
+        // The refill replaces a retained cell that a write through `join_start` has overwritten, and no peer has its spare.
+        let join_start = view.status.record.slots[view.slot.index()].join_start;
+        let awaits_refill = |cell: &Holding| {
+            view.retained_version.is_some()
+                && cell.version < self.log.find_newest_version(cell.sector, join_start)
+        };
         for cell in iter_shards(ShardLocation::Table)
-            .filter(|cell| cell.version > self.stable && cell.version <= protected)
+            .filter(|cell| cell.version > self.stable && cell.version <= protected && !awaits_refill(cell))
         {
             let has_spare = iter_shards(ShardLocation::Spare).any(|spare| spare.sector == cell.sector);
             assert!(
@@ -497,10 +504,21 @@ impl ArrayOracle {
         self.has_exceeded_limit |= self.down_slots.len() > self.geometry.loss_tolerance();
     }
 
-    /// A candidate is checked against its own `applied`, which its sources' reports never exceed. If they had dropped
-    /// it, `stable` is ahead of it until its refill as a joiner ends.
+    /// Returns the version below which a listed member may keep no overwritten shard.
+    ///
+    /// `stable` can have passed a candidate whose sources had dropped its hold. If a record lists that one without a
+    /// swap, it keeps its table until its refill ends. No report from before that record exceeds `join_start`.
+    pub(super) fn find_erasure_version(&self, view: &MemberView) -> Version {
+        let occupancy = self.get_record().slots[view.slot.index()];
+        let is_swap = self.records[occupancy.join_segment.0 as usize].swapped_slot == Some(view.slot);
+        let candidate_version =
+            (view.status.role == Role::Prefilling && !is_swap).then(|| view.get_applied());
+        let version =
+            view.retained_version.or(candidate_version).filter(|_| self.stable <= occupancy.join_start);
+        version.map_or(self.stable, |version| version.min(self.stable))
+    }
+
     pub(super) fn check_erasure(&self, view: &MemberView, stable: Version) {
-        let stable = view.retained_version.map_or(stable, |version| version.min(stable));
         for held in view.holdings.iter().filter(|held| held.has_shard && held.version < stable) {
             let newest = self.log.find_newest_version(held.sector, stable);
             assert!(
@@ -513,7 +531,7 @@ impl ArrayOracle {
 
     /// A changed cell still has most of its shard, so the next write of its sector must erase it too.
     pub(super) fn check_damaged_cells_are_erased(&self, view: &MemberView) {
-        let stable = view.retained_version.map_or(self.stable, |version| version.min(self.stable));
+        let stable = self.find_erasure_version(view);
         for sector in &view.unerased_sectors {
             let newest = self.log.find_newest_version(*sector, stable);
             assert!(

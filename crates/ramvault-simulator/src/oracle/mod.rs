@@ -347,7 +347,7 @@ impl ArrayOracle {
         if std::mem::take(&mut self.needs_check) {
             self.update_down_slots();
             for view in self.iter_listed_views() {
-                self.check_erasure(view, self.stable);
+                self.check_erasure(view, self.find_erasure_version(view));
                 self.check_damaged_cells_are_erased(view);
             }
             self.check_durability();

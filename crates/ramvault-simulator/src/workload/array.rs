@@ -180,7 +180,7 @@ impl ArrayWorkload {
             ArrayEvent::Probed(_)
             | ArrayEvent::Availability(_)
             | ArrayEvent::Members(_)
-            | ArrayEvent::MajoritySealed
+            | ArrayEvent::MajoritySealed { .. }
             | ArrayEvent::AwaitingRestore
             | ArrayEvent::BackupRecord(_) => {}
             ArrayEvent::OwnerQuery { .. } | ArrayEvent::OwnerReport { .. } | ArrayEvent::Labels { .. } => {}

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ramvault_codec::Geometry;
-use ramvault_protocol::{PrefillKind, Role};
-use ramvault_simulator::{MessageKind, NodeId, ReadValue};
+use ramvault_protocol::{PrefillKind, PrefillStage, Role};
+use ramvault_simulator::{Cluster, Corruption, FIRST_RELEASE, MessageKind, NodeId, ReadValue};
 
 use crate::script::*;
 
@@ -99,4 +99,45 @@ fn lost_sectors_do_not_slow_the_healing_of_a_reboot() {
         lost_time <= intact_time + Duration::from_secs(2),
         "lost sectors delay the swap from {intact_time:?} to {lost_time:?}"
     );
+}
+
+/// The schedule of seed 27021201479 on 5397e833. Only a slot's own host learns that its member was declared dead.
+#[test]
+fn a_declared_death_ends_a_stalled_seal_although_another_hosts_successor_has_promised() {
+    let mut script = Script::start_with(|config| {
+        config.geometry = Geometry::new(4, 1, 32).unwrap();
+        (config.writer.late_member_margin, config.writer.min_spare_delay) = (0, Duration::from_secs(3600));
+    });
+    let (writer, members) = (script.writer, script.initial_members.clone());
+    let get_stage = |cluster: &Cluster, node| cluster.get_prefill_status(node).map(|status| status.stage);
+    let successor = script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Successor);
+    script.wait_until("the successor is ready", |cluster| {
+        get_stage(cluster, successor) == Some(PrefillStage::Ready)
+    });
+    // The survivors have one shard each of an open write, and one of those is corrupt.
+    script.restrict_writer(writer, &members[1..]);
+    script.drop_messages(move |envelope| envelope.to == writer);
+    script.begin_write(writer, SECTOR, V2);
+    script.run_for(Duration::from_millis(1));
+    script.kill(writer);
+    script.kill(members[0]);
+    script.declare_sector_lost(0, SECTOR);
+    script.corrupt(members[1], SECTOR, Corruption::FlipLogBit(SHARD_BIT));
+    script.wait_until("the successor promises", |cluster| {
+        get_stage(cluster, successor) == Some(PrefillStage::Promised)
+    });
+
+    let standby = script.start_member(0, 0);
+    script.set_dead_members(standby, &[], PrefillKind::Standby);
+    script.wait_until("the standby is ready", |cluster| {
+        get_stage(cluster, standby) >= Some(PrefillStage::Ready)
+    });
+    script.run_for(SETTLING_TIME);
+    assert!(script.get_status(members[1]).is_sealed);
+    script.set_dead_members(standby, &members[..1], PrefillKind::Standby);
+    let has_joined =
+        script.run_until(2 * SETTLING_TIME, |cluster| cluster.get_status(standby).role == Role::Voter);
+    assert!(has_joined, "the seal stays stalled");
+    let writer = script.attach(0);
+    assert_eq!(script.read(writer, SECTOR + 1), ReadValue::Written(V1));
 }

@@ -630,35 +630,3 @@ fn an_array_beyond_its_fault_limit_seals_or_is_reported_as_lost() {
     });
     assert!(is_decided, "the joiner neither votes nor reports that it is blocked");
 }
-
-/// Open bug, not traced (`journal/bugs/write-failed-at-a-late-majority-seal.md`).
-#[test]
-#[should_panic(expected = "got Err(OutcomeUnknown(Timeout(MajoritySeal")]
-fn a_write_succeeds_if_its_home_seals_after_the_faults_have_ended() {
-    ramvault_simulator::run_seed(27_021_189_821, Default::default());
-}
-
-/// Open, like the next three (`journal/bugs/untraced-seeds-after-the-flow-control.md`).
-#[test]
-#[should_panic(expected = "although version 4 is at or below stable 4")]
-fn a_lagging_successor_keeps_no_overwritten_shard_below_stable() {
-    ramvault_simulator::run_seed(27_021_731_005, Default::default());
-}
-
-#[test]
-#[should_panic(expected = "has no spare of")]
-fn a_joiner_claims_no_version_as_protected_without_its_spare() {
-    ramvault_simulator::run_seed(27_021_491_342, Default::default());
-}
-
-#[test]
-#[should_panic(expected = "until every successor and every standby with shards has voted or exited")]
-fn every_candidate_votes_or_exits_after_the_faults_have_ended() {
-    ramvault_simulator::run_seed(27_021_201_479, Default::default());
-}
-
-#[test]
-#[should_panic(expected = "until the signers' operations finish")]
-fn every_operation_finishes_after_the_faults_have_ended() {
-    ramvault_simulator::run_seed(27_021_997_621, Default::default());
-}

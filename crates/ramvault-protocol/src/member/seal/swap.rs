@@ -59,7 +59,10 @@ impl Member {
     /// sealed meanwhile, so a slow or dead candidate delays no commit.
     pub(super) fn collect_swap_promises(&mut self, slots: SlotSet) -> SlotSet {
         let promised: SlotSet = slots.iter().filter(|&slot| self.find_swap_proof(slot).is_some()).collect();
-        slots.difference(promised).iter().for_each(|slot| self.request_swap_promise(slot));
+        // A stalled level needs a `Join`. Only a candidate that has promised sends one, and only if its own host knows
+        // that the member is dead.
+        let asked = if self.has_stalled_level() { slots } else { slots.difference(promised) };
+        asked.iter().for_each(|slot| self.request_swap_promise(slot));
         promised
     }
 

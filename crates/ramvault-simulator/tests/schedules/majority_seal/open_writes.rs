@@ -133,7 +133,7 @@ fn a_live_writer_learns_of_the_seal_before_its_open_write_commits() {
     script.wait_until("the write commits", |cluster| cluster.is_committed(writer, token));
     let mut earlier_events =
         script.iter_events(writer).take_while(|&event| *event != ArrayEvent::Committed { token });
-    assert!(earlier_events.any(|event| *event == ArrayEvent::MajoritySealed));
+    assert!(earlier_events.any(|event| *event == ArrayEvent::MajoritySealed { last_kept_token: token }));
     drop(earlier_events);
     script.heal();
     wait_until_recovered(&mut script);

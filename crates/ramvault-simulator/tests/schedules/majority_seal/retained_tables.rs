@@ -335,3 +335,88 @@ fn one_order_recovers_a_home_whose_successor_has_just_died() {
     }
     assert_eq!(count_voters(&script), SLOT_COUNT, "the home needs a second order");
 }
+
+/// The schedule of seed 27021731005 on 5397e833. The voters get the successor's requests before `stable` passes it.
+#[test]
+fn a_listed_successor_that_stable_has_passed_blocks_every_later_erasure() {
+    let mut script = start_cache_array();
+    let successor = start_ready_successor(&mut script, 0);
+    let (writer, incumbent) = (script.writer, script.initial_members[0]);
+    let partition = script.drop_messages(move |envelope| envelope.to == successor);
+    script.wait_until("the successor asks the voters", |cluster| {
+        cluster.get_prefill_status(successor).is_some_and(|status| !status.is_copying)
+    });
+    script.run_for(Duration::from_millis(1));
+    script.drop_messages(match_kind(MessageKind::Prefill));
+    script.write(writer, SECTOR, V2);
+    // Only the incumbent has a hold, which this ends.
+    script.advance_clock(incumbent, SETTLING_TIME);
+    script.wait_until_stable(writer);
+    let stable = script.get_commit(0);
+
+    let dead_members = script.initial_members[..4].to_vec();
+    lose_members(&mut script, successor, 4);
+    script.order_recovery(0, &dead_members);
+    script.wait_until("the seal ends", has_majority_sealed);
+    assert!(script.get_record(0).find_slot(successor.get_key()).is_some());
+    assert!(script.get_status(successor).commit < stable);
+
+    let refill = script.drop_messages(move |envelope| {
+        envelope.to == successor && envelope.get_kind() == MessageKind::RefillReply
+    });
+    script.remove_rule(partition);
+    script.wait_until_role(successor, Role::Refilling);
+    script.write(writer, SECTOR + 1, V1);
+    let erasure = script.begin_wait_stable(writer);
+    assert!(!script.run_until(SETTLING_TIME, |cluster| cluster.is_stable(writer, erasure)));
+    script.remove_rule(refill);
+    script.wait_until("the erasure completes", |cluster| cluster.is_stable(writer, erasure));
+    check_recovery(script, Written(V2));
+}
+
+/// The schedule of seed 27021491342 on 5397e833.
+#[test]
+fn a_retained_cell_that_the_refill_will_replace_needs_no_spare() {
+    let mut script = Script::start_with(|config| {
+        (config.writer.late_member_margin, config.writer.min_spare_delay) = (0, Duration::from_secs(3600));
+        config.member.spare_timeout = Duration::from_secs(1);
+    });
+    let (writer, incumbent, old_version) =
+        (script.writer, script.initial_members[0], script.get_next_version());
+    script.write(writer, SECTOR, V3);
+    // `stable` stays below `old_version`, which the successor copies without a spare.
+    let late_member = script.initial_members[1];
+    script.isolate(&[late_member]);
+    script.begin_confirm(writer);
+    script.wait_until("the incumbent applies the write", |cluster| {
+        cluster.get_status(incumbent).commit >= old_version
+    });
+    script
+        .drop_messages(move |envelope| envelope.to == incumbent && envelope.get_kind() == MessageKind::Write);
+    let successor = start_ready_successor(&mut script, 0);
+    let partition = script.drop_messages(move |envelope| {
+        envelope.to == successor
+            && (envelope.from == incumbent || envelope.get_kind() == MessageKind::CatchUpReply)
+    });
+    script.write(writer, SECTOR, V2);
+    script.wait_until("the successor asks the voters", |cluster| {
+        cluster.get_prefill_status(successor).is_some_and(|status| !status.is_copying)
+    });
+    script.drop_messages(move |envelope| {
+        envelope.to == successor && envelope.get_kind() == MessageKind::RefillReply
+    });
+    // `stable` needs the report of every member, so a joiner that gets no record keeps it where it is.
+    script.drop_messages(move |envelope| envelope.to > successor);
+    let dead_members = script.initial_members[..4].to_vec();
+    lose_members(&mut script, successor, 4);
+    script.order_recovery(0, &dead_members);
+    script.wait_until_role(successor, Role::Refilling);
+    script.remove_rule(partition);
+    script.wait_until("catch-up skips the spare", |cluster| {
+        cluster.get_member(successor).progress().protected > old_version
+    });
+    assert!(script.get_status(successor).stable < old_version);
+    let cells = list_shards(&script, successor).into_iter().filter(|held| held.version == old_version);
+    assert_eq!(Vec::from_iter(cells.map(|held| held.location)), [ShardLocation::Table]);
+    check_recovery(script, Written(V2));
+}

@@ -381,3 +381,23 @@ fn a_tombstone_is_not_reported_as_lost_after_a_recovery_without_a_signer() {
     let damaged_count: u64 = members.map(|member| cluster.get_status(member).damaged_count).sum();
     assert_eq!(damaged_count, 0, "members report a lost sector, although every sector is readable");
 }
+
+/// The schedule of seed 27021189821 on 5397e833.
+#[test]
+fn a_write_after_a_seal_that_the_signer_has_missed_succeeds() {
+    let mut cluster = start_cluster();
+    let mut signer = Signer::attach(&mut cluster);
+    let version = signer.update_counter(&mut cluster, 1);
+    run_signer(&mut cluster, &mut signer);
+    let isolation = cluster.isolate(&signer.get_writers());
+    restart_members(&mut cluster, CACHE_ARRAY, 0..6);
+    cluster.wait_until_healthy(CACHE_ARRAY);
+    assert!(cluster.get_record(CACHE_ARRAY).majority_segment.0 > 0);
+    cluster.remove_rule(isolation);
+
+    let write = signer.submit_write(version, 2);
+    let result = signer.wait_for_result(&mut cluster, write, SETTLING_TIME);
+    let Some(Ok(Outcome::Written(version))) = result else { panic!("the write gave {result:?}") };
+    crash_signer(&mut cluster, &signer);
+    assert_eq!(Signer::attach(&mut cluster).read_counter(&mut cluster), (version, 2));
+}
