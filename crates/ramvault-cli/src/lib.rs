@@ -35,6 +35,7 @@ mod progress;
 mod retired_releases;
 mod sector_listing;
 mod standard_streams;
+mod standby_readiness;
 mod status_view;
 mod stop_signal;
 mod volume_arguments;

@@ -499,10 +499,19 @@ impl ClusterStatus {
     pub fn can_rule_out_signer(&self) -> bool {
         self.arrays.iter().filter(|array| array.role == ArrayRole::Cache).any(|array| {
             let read_quorum = array.count_healthy() as i32 - array.loss_tolerance;
-            let silent = array
-                .members
-                .iter()
-                .filter(|member| !member.has_answered() || member.report.has_signer_timed_out);
+            let get_join_segment = |member: &SlotStatus| {
+                member.report.join_segments.get(usize::from(member.slot)).copied().flatten()
+            };
+            let timed_out = array.members.iter().filter(|member| member.report.has_signer_timed_out);
+            let last_join_segment = timed_out.map(get_join_segment).max();
+            // A member that joined after each of those may never have had a session with the signer.
+            let has_joined_later = |member: &SlotStatus| {
+                let is_later = |last| get_join_segment(member).is_none_or(|segment| Some(segment) > last);
+                !member.report.has_signer_detached && last_join_segment.is_some_and(is_later)
+            };
+            let silent = array.members.iter().filter(|member| {
+                !member.has_answered() || member.report.has_signer_timed_out || has_joined_later(member)
+            });
             (silent.count() as i32) < read_quorum
         })
     }

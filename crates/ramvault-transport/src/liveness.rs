@@ -105,6 +105,16 @@ impl Liveness {
         self.retry_at = self.retry_at.min(now + MIN_RETRY_INTERVAL);
     }
 
+    /// Whether probing has started, or starts within `REPLY_TIMEOUT` of the last message unless a frame arrives.
+    pub(crate) fn is_awaiting_answer(&self) -> bool {
+        self.retry_count > 0 || self.retry_at <= self.last_message_at + REPLY_TIMEOUT
+    }
+
+    /// Until the next frame. A message restarts the timer, which then expires without further probes.
+    pub(crate) fn stop_probes(&mut self) {
+        self.retry_at = Timestamp::MAX;
+    }
+
     /// Records a `Welcome` or an authentic frame.
     pub(crate) fn record_answer(&mut self, now: Timestamp, peer_delay: Option<&mut PeerDelay>) {
         (self.retry_count, self.retry_at, self.last_received_at) = (0, now + self.keepalive_interval, now);

@@ -47,6 +47,8 @@ pub(crate) mod kind {
     pub(crate) const CLOSE_ACK: u8 = 8;
     pub(crate) const PING: u8 = 9;
     pub(crate) const PONG: u8 = 10;
+    /// Since protocol version 7. The local address of a client's TCP socket.
+    pub(crate) const SOURCE_ADDRESS: u8 = 11;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

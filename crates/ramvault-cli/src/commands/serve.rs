@@ -16,6 +16,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::arguments::AttachArguments;
 use crate::private_socket::bind_private_socket;
+use crate::standby_readiness::StandbyReadiness;
 use crate::stop_signal::{
     close_served_volume, limit_exit_time, print_server_message, run_with_timeout, watch_stop_signals,
 };
@@ -81,8 +82,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let backup_setup =
         arguments.backup.prepare_signer((&files.credential, &files.credential_path), arguments.standby)?;
     let signer = SharedSigner::default();
+    let readiness = arguments.standby.then(StandbyReadiness::default);
     if let Some(address) = &arguments.metrics_address {
-        start_metrics_server(address, Arc::clone(&signer))?;
+        start_metrics_server(address, Arc::clone(&signer), readiness.clone())?;
     }
     let worker_count = std::thread::available_parallelism()?.get().min(MAX_WORKER_THREADS);
     let create_worker =
@@ -90,7 +92,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let workers = (0..worker_count).map(create_worker).collect::<Result<Vec<_>, _>>()?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let close_runtime = Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(serve_volume(&arguments, &files, backup_setup, &signer, &workers));
+    let result =
+        runtime.block_on(serve_volume(&arguments, &files, backup_setup, &signer, readiness, &workers));
     // No write may start after the last backup.
     drop((runtime, workers));
     let parts = signer.lock().as_mut().map(|signer| (signer.volume.clone(), signer.backups.take()));
@@ -126,10 +129,16 @@ fn load_addresses(path: &Path) -> anyhow::Result<Addresses> {
     Ok(serde_json::from_str(std::fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?)
 }
 
-fn start_metrics_server(address: &str, signer: SharedSigner) -> anyhow::Result<()> {
+fn start_metrics_server(
+    address: &str,
+    signer: SharedSigner,
+    readiness: Option<StandbyReadiness>,
+) -> anyhow::Result<()> {
     let server = MetricsServer::bind(address)?;
     let encode_metrics = move || {
-        let Some(Signer { volume, backups }) = &*signer.lock() else { return String::new() };
+        let Some(Signer { volume, backups }) = &*signer.lock() else {
+            return readiness.as_ref().map(StandbyReadiness::encode_metrics).unwrap_or_default();
+        };
         volume.encode_metrics() + &backups.as_ref().map(BackupLoop::encode_metrics).unwrap_or_default()
     };
     let serve_requests = move || server.serve_requests(&AtomicBool::new(false), encode_metrics);
@@ -179,6 +188,7 @@ async fn serve_volume(
     files: &VolumeFiles,
     backup_setup: SignerSetup,
     signer: &SharedSigner,
+    readiness: Option<StandbyReadiness>,
     workers: &[Runtime],
 ) -> anyhow::Result<()> {
     let stop = watch_stop_signals()?.shared();
@@ -188,6 +198,7 @@ async fn serve_volume(
             biased;
             volume = attach_volume(arguments, files, &backup_setup) => volume?,
             error = wait_for_backup_conflict(backup_setup.clone()), if arguments.standby => return Err(error),
+            Some(never) = async { Some(readiness?.watch_volume(&files.credential, &files.addresses).await) } => match never {},
         };
         let backups = backup_setup.options.map(|options| BackupLoop::start(&volume, options)).transpose()?;
         *signer.lock() = Some(Signer { volume: volume.clone(), backups });

@@ -2,6 +2,7 @@
 
 mod fenced;
 mod hangup;
+mod standby;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener};

@@ -315,7 +315,7 @@ fn down_erases_nothing_if_a_signer_attaches_after_its_check() {
 
 #[test]
 fn down_refuses_under_a_paused_signer_whose_sessions_have_timed_out() {
-    let cluster = TestCluster::start(1, 64);
+    let cluster = TestCluster::start_behind_proxies(1, 64);
     let mut signer = cluster.command("bench").args(["--seconds=600", "--rate=10"]).spawn().unwrap();
     wait_until("the signer runs its load", || cluster.directory().join("bench-filled").exists());
     wait_until("every member has its session", || {
@@ -330,12 +330,18 @@ fn down_refuses_under_a_paused_signer_whose_sessions_have_timed_out() {
         block_on(Volume::probe(&credential, &addresses)).is_ok()
             && !cluster.get_status().is_signer_connected()
     });
-    let outputs = [run_down(cluster.directory()), cluster.read_sector(7)];
+    let (down_output, read_output) = (run_down(cluster.directory()), cluster.read_sector(7));
+    // The joiners have never had a session with the signer.
+    for slots in [[0, 1], [2, 3]] {
+        cluster.kill_members(&slots.map(|slot| (1, slot)));
+        cluster.wait_until_healthy();
+    }
+    let later_read_output = cluster.read_sector(7);
     signer.kill().unwrap();
     signer.wait().unwrap();
-    let [down_output, read_output] = outputs;
     assert_refusal(down_output, "may be paused or cut off");
     assert_refusal(read_output, "paused or cut off");
+    assert_refusal(later_read_output, "paused or cut off");
     assert_success(cluster.run(&["read", "--force", "7"]));
     assert_success(run_down(cluster.directory()));
 }

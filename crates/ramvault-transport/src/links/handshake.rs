@@ -293,6 +293,9 @@ impl Links {
         (link.phase, link.lane_count) = (Phase::Established, link.lane_count.max(self.lane_count));
         link.liveness.record_answer(now, self.is_enclave.then_some(&mut self.peer_delay));
         link.liveness.expect_answer(now);
+        if !self.is_enclave {
+            link.queue_source_address();
+        }
         self.use_dialed_link(now, index);
         Ok(())
     }
@@ -313,6 +316,7 @@ impl Links {
         // Anyone can start a session, so only a verified peer may slow the timers.
         let has_sample = is_between_enclaves && (was_authenticated || link.get_claimed_key().is_some());
         link.liveness.record_answer(now, has_sample.then_some(&mut self.peer_delay));
+        link.resume_paused_client();
         if !matches!(link.phase, Phase::Established) {
             link.phase = Phase::Established;
             match link.role {

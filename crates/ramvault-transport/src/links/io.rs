@@ -15,6 +15,7 @@ use ramvault_protocol::{ArrayId, Timestamp};
 use socket2::Socket;
 
 use super::handshake::Phase;
+use super::paused_client::ClientPath;
 use super::{CloseCause, Link, Links, Role};
 use crate::liveness::{Liveness, TimerAction};
 use crate::sender::SendHalf;
@@ -153,6 +154,7 @@ impl Links {
             reader: FrameReader::default(),
             readiness: Readiness::default(),
             liveness: Liveness::new(now, dial_address.is_some()),
+            client_path: ClientPath::Unknown,
             phase: Phase::AwaitingHello { corrupt_count: 0 },
             role: Role::PRIMARY,
             peer: None,
@@ -188,12 +190,15 @@ impl Links {
     }
 
     fn close_failed_link(&mut self, now: Timestamp, index: usize, error: &io::Error) {
-        let has_no_listener = error.kind() == io::ErrorKind::ConnectionRefused;
-        self.close_link(
-            now,
-            index,
-            if has_no_listener { CloseCause::NoListener } else { CloseCause::Closed },
-        );
+        let cause = match error.kind() {
+            io::ErrorKind::ConnectionRefused => CloseCause::NoListener,
+            // The kernel reports a timeout as the last ICMP error, if there was one.
+            io::ErrorKind::TimedOut | io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable => {
+                CloseCause::TimedOut
+            }
+            _ => CloseCause::Closed,
+        };
+        self.close_link(now, index, cause);
     }
 
     /// Without an endpoint, connections wait in the listener's backlog, so that they need no second dial.
@@ -297,6 +302,7 @@ impl Links {
         match link.liveness.handle_timeout(now, peer_delay) {
             TimerAction::Wait => {}
             TimerAction::Retry => link.queue_retry(),
+            TimerAction::Close if link.keep_paused_client() => {}
             TimerAction::Close => return self.close_link(now, index, CloseCause::TimedOut),
         }
         self.retry_control_records(now, index);

@@ -8,6 +8,7 @@ mod dialing;
 mod handshake;
 mod io;
 mod offload;
+mod paused_client;
 mod records;
 mod version_5;
 
@@ -24,6 +25,7 @@ use self::handshake::{Phase, SessionPeer};
 use self::io::{Listeners, Readiness};
 use self::offload::Deferred;
 pub use self::offload::SendJob;
+use self::paused_client::ClientPath;
 use crate::dialer::AddressHint;
 use crate::liveness::Liveness;
 use crate::peer_delay::PeerDelay;
@@ -139,6 +141,7 @@ struct Link {
     reader: FrameReader,
     readiness: Readiness,
     liveness: Liveness,
+    client_path: ClientPath,
     phase: Phase,
     role: Role,
     /// Known from the peer's handshake message on.

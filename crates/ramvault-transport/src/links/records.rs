@@ -5,6 +5,7 @@ use ramvault_protocol::{Message, NodeKey, PendingMessage, Timestamp, Version};
 use serde::Serialize;
 
 use super::channels::{Channel, ChannelState};
+use super::paused_client::ClientPath;
 use super::{ChannelEvent, Link, Links, Role};
 use crate::record::{ChannelId, Header, kind, take_record};
 
@@ -37,6 +38,14 @@ impl Links {
 
     fn start_message(&mut self, now: Timestamp, id: ChannelId, message: &Message) -> Option<(usize, Header)> {
         let (mut index, header) = self.find_link(id, kind::MESSAGE)?;
+        // A member tests the owner's session with it at each inquiry, which would fill a paused client's receive buffer.
+        let link = self.get_link(index);
+        if matches!(message.body, Body::GetRecord)
+            && link.client_path != ClientPath::Unknown
+            && link.liveness.is_awaiting_answer()
+        {
+            return None;
+        }
         if let Role::Primary { bulk: Some(bulk), .. } = self.get_link(index).role
             && is_bulk_message(message)
         {
@@ -163,6 +172,9 @@ impl Links {
         match header.kind {
             kind::PING => self.answer_probe(index),
             kind::PONG => {}
+            kind::SOURCE_ADDRESS => {
+                self.get_link(index).handle_source_address(postcard::from_bytes(body).ok()?)
+            }
             kind::OPEN if is_primary => {
                 self.handle_open(now, index, header.sender, postcard::from_bytes(body).ok()?)
             }

@@ -131,6 +131,34 @@ fn replaces_idle_black_holed_connections() {
     network.deliver_message(4, Destination::Address(Slot(0)), 0, 3);
 }
 
+/// Returns whether a member that tests its session with a paused client, as for a standby, has it after a minute.
+fn keeps_paused_client(mut network: Network) -> bool {
+    let client = network.connect_client();
+    network.deliver_message(client, Destination::Address(Slot(0)), 0, 1);
+    let (key, id) = (network.get_node(client).key, network.get_node(0).id);
+    let message = Message { segment: Segment(7), body: Body::GetRecord };
+    let transmit = Transmit { destination: Destination::Node(key), message };
+    network.get_node(client).is_paused = true;
+    let mut sent_count = 0;
+    for _ in 0..60 {
+        sent_count += usize::from(network.send_from(0, id, &transmit));
+        network.advance_time(Duration::from_secs(1));
+    }
+    let is_kept = network.get_node(0).get_endpoint().has_session(key);
+    assert_eq!(network.get_node(0).get_endpoint().has_timed_out(key), !is_kept);
+    assert!(!is_kept || sent_count <= 2, "{sent_count} tests went to the paused client's receive buffer");
+    network.get_node(client).is_paused = false;
+    network.wait_until(|network| network.send_from(0, id, &transmit));
+    is_kept
+}
+
+#[test]
+fn a_paused_client_keeps_its_session_only_without_a_proxy() {
+    assert!(keeps_paused_client(Network::start()), "the member closed a direct connection");
+    let is_kept = keeps_paused_client(Network::start_behind(&Proxy::new(0.0)));
+    assert!(!is_kept, "the member took a proxy's acknowledgments for the client's");
+}
+
 #[test]
 fn replaces_a_black_holed_connection_with_traffic_before_its_keepalive() {
     let proxy = Proxy::new(0.0);

@@ -4,8 +4,8 @@ use ramvault_host::ClusterStatus;
 
 use super::*;
 use crate::backup::{BackupStore, get_directory};
-use crate::support::LITERAL;
 use crate::support::deployment::TestDeployment;
+use crate::support::{LITERAL, PROXIED};
 
 /// A standby attaches within 30 ms of its owner's last session.
 const TAKEOVER_TIME: Duration = Duration::from_secs(3);
@@ -118,7 +118,8 @@ fn the_offer_reaches_members_that_have_all_moved_since_the_attach() {
 
 #[test]
 fn a_fenced_signers_sessions_with_a_home_do_not_refuse_an_unforced_attach() {
-    let cluster = start_two_homes();
+    let cluster =
+        TestCluster::start_with(&["--arrays", "2", "--sectors", &SECTOR_COUNT.to_string(), LITERAL, PROXIED]);
     block_on(fill_home(&cluster).close()).unwrap();
     let (server, address) = start_loaded_serve(&cluster);
     crash_home(&cluster);
@@ -223,7 +224,7 @@ fn start_second_serve(cluster: &TestCluster) -> Server {
 
 #[test]
 fn a_closing_server_spares_a_paused_successor_that_has_rewritten_every_sector() {
-    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let cluster = TestCluster::start_behind_proxies(1, SECTOR_COUNT);
     let (server, first_successor) = start_fenced_serve(&cluster);
     (0..SECTOR_COUNT).for_each(|sector| _ = first_successor.write(sector, b"new").wait().unwrap());
     block_on(first_successor.close()).unwrap();

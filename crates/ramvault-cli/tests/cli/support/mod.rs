@@ -23,6 +23,8 @@ pub use self::binaries::{ENCLAVE, get_ramvault_path};
 pub const HOSTILE_RATES: &str = "drop=0.05,delay=0.05,replay=0.05,reorder=0.05,tamper=0.01";
 /// For a test whose schedule needs each member in a process of its own.
 pub const LITERAL: &str = "--members-per-enclave=1";
+/// For a test that needs the sessions of a paused signer to end, which they do only behind a proxy.
+pub const PROXIED: &str = "--hostile=drop=0";
 /// Generous enough for two loaded cores.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 const PRINTED_LOG_LINE_COUNT: usize = 80;
@@ -99,6 +101,16 @@ pub struct TestCluster {
 impl TestCluster {
     pub fn start(array_count: usize, sector_count: u64) -> Self {
         Self::start_with(&["--arrays", &array_count.to_string(), "--sectors", &sector_count.to_string()])
+    }
+
+    pub fn start_behind_proxies(array_count: usize, sector_count: u64) -> Self {
+        Self::start_with(&[
+            "--arrays",
+            &array_count.to_string(),
+            "--sectors",
+            &sector_count.to_string(),
+            PROXIED,
+        ])
     }
 
     /// Starts a volume that imports from this one.
