@@ -35,6 +35,10 @@ pub fn format_domain_warnings(status: &ClusterStatus) -> impl Iterator<Item = St
     status.list_domain_warnings().into_iter().map(|warning| format!("warning: {warning}"))
 }
 
+pub fn format_concentration_warning(status: &ClusterStatus) -> Option<String> {
+    status.find_concentration().map(|warning| format!("warning: {warning}"))
+}
+
 pub fn format_memory_warning(status: &ClusterStatus) -> Option<String> {
     let answered = status.iter_members().filter(|member| member.has_answered());
     let count = answered.filter(|member| !member.report.is_memory_locked).count();
@@ -88,6 +92,9 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
         "HOST", "DOMAIN", "VERSION", "GENERATION", "VOTERS"
     ));
     lines.extend(status.hosts.iter().map(|host| format_host_row(status, host)));
+    lines.extend(
+        status.find_host_tolerance().map(|count| format!("\nhosts that every array can lose: {count}")),
+    );
     lines.extend(format_retired_hosts(status).map(|line| format!("\n{line}")));
     lines.extend(standbys::format_standby_summary(status).map(|summary| format!("\n{summary}")));
     lines.extend(standbys::format_occupied_standbys(status));

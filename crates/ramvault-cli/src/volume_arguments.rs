@@ -50,6 +50,10 @@ pub struct VolumeArguments {
     #[arg(long, value_name = "N")]
     members_per_enclave: Option<NonZeroUsize>,
 
+    /// Accept that an array survives fewer host failures than the hosts would permit with enough memory
+    #[arg(long)]
+    allow_concentration: bool,
+
     /// Create the target of a migration from the volume in OLD. It serves once `migrate` has finished
     #[arg(long, value_name = "OLD")]
     import_from: Option<PathBuf>,
@@ -169,6 +173,7 @@ impl VolumeArguments {
                 ..MemberConfig::default()
             },
             members_per_enclave: self.members_per_enclave,
+            allows_concentration: self.allow_concentration,
             standby_policy,
             import_source: self.load_import_source()?,
         })

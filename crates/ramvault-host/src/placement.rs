@@ -8,6 +8,7 @@ mod spread;
 mod standbys;
 #[cfg(test)]
 mod tests;
+mod tolerance;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,9 @@ pub(crate) use groups::{ArrayShape, GroupingPolicy, VolumePlan, plan_volume};
 pub(crate) use rebalance::{PlacedEnclave, plan_rebalance};
 pub(crate) use spread::plan_widest_spread;
 pub(crate) use standbys::{StandbyDemand, place_standbys};
+pub(crate) use tolerance::{
+    DomainSizes, check_host_tolerance, check_volume_tolerance, compute_host_tolerance,
+};
 
 /// A host and what it can still take.
 #[derive(Clone, Debug)]
@@ -105,6 +109,13 @@ pub(crate) enum PlacementError {
     AlreadyGrouped,
     #[error("an array would span only {host_count} hosts in {domain_count} failure domains")]
     TooConcentrated { host_count: usize, domain_count: usize },
+    #[error(
+        "members of an array would share hosts, so {} host failures could lose it, although these hosts permit a \
+         placement that survives {expected}; give every host the memory, ports and enclaves for its share, run \
+         `ramvault rebalance` if `ramvault status` advises it, or accept the risk with --allow-concentration",
+        actual + 1
+    )]
+    LowHostTolerance { actual: usize, expected: usize },
 }
 
 impl PlacementError {

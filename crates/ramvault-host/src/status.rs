@@ -6,6 +6,7 @@ mod domains;
 #[cfg(test)]
 pub(crate) mod fixtures;
 mod handover;
+mod host_tolerance;
 mod lifecycle;
 mod report_cache;
 mod slot_hosts;
@@ -106,6 +107,9 @@ pub struct ArrayStatus {
     pub state: ArrayState,
     /// The healthy members beyond a read quorum. Negative while there are fewer.
     pub loss_tolerance: i32,
+    /// How many more hosts it can lose, whichever they are.
+    #[serde(default)]
+    pub host_loss_tolerance: usize,
     /// From the newest record. Absent if no member answers.
     pub lifecycle: Option<LifecycleStatus>,
     pub members: Vec<SlotStatus>,

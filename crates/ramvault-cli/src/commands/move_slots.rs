@@ -5,7 +5,7 @@ use ramvault_host::{MoveOptions, PlannedMove};
 use crate::arguments::{ClusterArguments, ReplacementArguments};
 use crate::output::{format_count, write_output};
 use crate::progress::create_step_reporter;
-use crate::status_view::format_standby_warning;
+use crate::status_view::{format_concentration_warning, format_standby_warning};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,6 +24,10 @@ pub struct Arguments {
     #[arg(long)]
     dead: bool,
 
+    /// Accept that an array survives fewer host failures than the targets would permit with enough memory
+    #[arg(long)]
+    allow_concentration: bool,
+
     /// Print the moves, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -39,6 +43,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         source: arguments.from,
         targets: arguments.to,
         is_dead: arguments.dead,
+        allows_concentration: arguments.allow_concentration,
         margin: arguments.replacement.margin,
         timeout,
     };
@@ -47,7 +52,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let moved_count = cluster.move_slots(&options, &create_step_reporter())?;
     println!("moved {}; host {} holds none", format_count(moved_count, "slot"), options.source);
-    format_standby_warning(&cluster.get_cached_status()).inspect(|warning| eprintln!("{warning}"));
+    let status = cluster.get_cached_status();
+    let warnings = format_concentration_warning(&status).into_iter().chain(format_standby_warning(&status));
+    warnings.for_each(|warning| eprintln!("{warning}"));
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use ramvault_host::RebalanceOptions;
 use super::move_slots::{format_totals, print_plan};
 use crate::arguments::{ClusterArguments, ReplacementArguments};
 use crate::progress::create_step_reporter;
-use crate::status_view::{format_retired_hosts, format_standby_warning};
+use crate::status_view::{format_concentration_warning, format_retired_hosts, format_standby_warning};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -43,6 +43,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let status = cluster.get_cached_status();
     format_retired_hosts(&status)
         .into_iter()
+        .chain(format_concentration_warning(&status))
         .chain(format_standby_warning(&status))
         .for_each(|line| eprintln!("{line}"));
     Ok(())

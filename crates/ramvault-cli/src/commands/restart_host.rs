@@ -6,6 +6,7 @@ use anyhow::Context;
 
 use crate::arguments::ClusterArguments;
 use crate::progress::create_logging_reporter;
+use crate::status_view::format_concentration_warning;
 
 const RESTART_TIMEOUT_SECONDS: u32 = 60;
 const DRAIN_TIMEOUT_SECONDS: u32 = 1800;
@@ -45,6 +46,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             get_timeout(DRAIN_TIMEOUT_SECONDS),
             &create_logging_reporter(),
         )?;
+        format_concentration_warning(&cluster.get_cached_status()).inspect(|warning| eprintln!("{warning}"));
         // The drain stays, or the volumes of one machine could never all be drained.
         cluster.check_other_occupants(&[&cluster.deployment().get_host(name)?.name]).with_context(|| {
             format!("host {name} stays drained until `--undrain`, but do not reboot it yet")

@@ -1,5 +1,6 @@
 //! `rebalance`, and the dry runs.
 
+mod concentration;
 mod retired_hosts;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -20,7 +20,9 @@ use super::rounds::check_slot_hosts;
 use super::{Cluster, HostSet, Progress, VolumeOptions, is_drained, is_reachable, load_layout, save_layout};
 use crate::control::InitialMemberEnclave;
 use crate::files::remove_path;
-use crate::placement::{AddedArrays, ArrayShape, HostedGroup, PlacementError, plan_added_volume};
+use crate::placement::{
+    AddedArrays, ArrayShape, HostedGroup, PlacementError, check_volume_tolerance, plan_added_volume,
+};
 use crate::{
     ArrayLayout, ArrayRole, Build, ClusterDirectory, ClusterStatus, HostConfig, Layout, MemberState, SlotId,
     StandbyOptions, StandbyPolicy,
@@ -225,6 +227,9 @@ impl Cluster {
                     "{count} hosts are unreachable or drained, and their groups take no array"
                 )),
             })?;
+        if !options.allows_concentration {
+            check_volume_tolerance(groups.values(), &shapes, &candidates)?;
+        }
         Ok(Addition { options, shapes, groups })
     }
 

@@ -23,7 +23,8 @@ use crate::control::{HostClient, HostReport, InitialMember, InitialMemberEnclave
 use crate::files::remove_path;
 use crate::machines::check_machines;
 use crate::placement::{
-    ArrayShape, GroupingPolicy, PlacementError, VolumePlan, plan_volume, plan_widest_spread,
+    ArrayShape, GroupingPolicy, PlacementError, VolumePlan, check_volume_tolerance, plan_volume,
+    plan_widest_spread,
 };
 use crate::reservations::describe_reservation_files;
 use crate::{
@@ -59,6 +60,8 @@ pub struct VolumeOptions {
     pub member_config: MemberConfig,
     /// `None` shares enclaves as far as their memory allows, and limits the enclaves of each host.
     pub members_per_enclave: Option<NonZeroUsize>,
+    /// Accepts a placement that survives fewer host failures than the hosts would permit with enough capacity.
+    pub allows_concentration: bool,
     /// A local cluster has no standbys.
     pub standby_policy: StandbyPolicy,
     /// Makes the volume the target of a migration from this one.
@@ -77,6 +80,7 @@ impl Default for VolumeOptions {
             cache_cpu_count: 0,
             member_config: MemberConfig::default(),
             members_per_enclave: None,
+            allows_concentration: false,
             standby_policy: StandbyPolicy::default(),
             import_source: None,
         }
@@ -322,8 +326,12 @@ impl HostSet {
             let hosts = hosts.filter(|(host, _)| !retired_hosts.contains(&host.name));
             let candidates = Vec::from_iter(hosts.map(|(host, &bytes)| create_candidate(host, bytes)));
             let policy = self.get_grouping_policy(options.members_per_enclave);
-            self.fit_volume(options, |shapes| plan_volume(shapes, &candidates, policy))?
-                .map_err(explain_error)
+            let placement = (self.fit_volume(options, |shapes| plan_volume(shapes, &candidates, policy))?)
+                .map_err(explain_error)?;
+            if !options.allows_concentration {
+                check_volume_tolerance(&placement.2.groups, &placement.1, &candidates)?;
+            }
+            anyhow::Ok(placement)
         };
         // An impossible file is refused without needing any host to run.
         fit_volume(&vec![u64::MAX; self.deployment.hosts.len()])?;

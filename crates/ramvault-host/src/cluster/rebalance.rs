@@ -1,5 +1,5 @@
-//! Moves enclaves from the fullest hosts to the emptiest, such as new ones. It divides a placement group by moving
-//! only some members of its enclaves (`journal/placement-groups.md`).
+//! Spreads concentrated arrays, and moves enclaves from the fullest hosts to the emptiest, such as new ones. It divides a
+//! placement group by moving only some members of its enclaves (`journal/placement-groups.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
@@ -133,7 +133,11 @@ impl Cluster {
             bytes: sum_member_bytes(&member_bytes, slots),
             arrays: slots.iter().map(|id| id.array).collect(),
         };
-        let moves = plan_rebalance(hosts.clone(), enclaves.iter().map(describe_enclave).collect());
+        let domain_limits = Vec::from_iter(
+            layout.arrays.iter().map(|array| self.hosts.get_domain_limit(array.genesis.geometry)),
+        );
+        let moves =
+            plan_rebalance(hosts.clone(), enclaves.iter().map(describe_enclave).collect(), &domain_limits);
         let create_target = |(index, host): (usize, usize)| Target {
             slots: enclaves[index].clone(),
             host: hosts[host].name.clone(),

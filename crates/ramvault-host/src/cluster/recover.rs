@@ -199,7 +199,7 @@ impl Cluster {
                 break;
             }
             let (source, slots) = (layout.get_member(id).host.clone(), layout.expand_to_enclaves([id]));
-            match self.place_enclaves(layout, status, &source, &slots, &[]) {
+            match self.place_enclaves(layout, status, &source, &slots, &[], true) {
                 Ok(placed) => {
                     unplaced_count -= 1;
                     for id in slots {

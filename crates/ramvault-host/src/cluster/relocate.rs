@@ -22,6 +22,9 @@ pub struct MoveOptions {
     pub targets: Vec<String>,
     /// The source is unreachable, and its members are given up all at once.
     pub is_dead: bool,
+    /// Accepts targets with which an array survives fewer host failures than it does now, and than it would if every
+    /// host had capacity. `is_dead` implies it, because a slot that is down protects nothing.
+    pub allows_concentration: bool,
     /// The further losses that each array must survive meanwhile. `None` means its largest failure domain.
     pub margin: Option<u8>,
     /// The longest wait for one member to become a voter.
@@ -194,7 +197,12 @@ impl Cluster {
         if !slots.is_empty() || ((may_have_occupant || has_standby) && !is_reachable(status, source)) {
             check_source(status, source, options.is_dead)?;
         }
-        let targets = self.place_enclaves(layout, status, source, &slots, &options.targets)?;
+        let place_enclaves =
+            |has_limits| self.place_enclaves(layout, status, source, &slots, &options.targets, has_limits);
+        let targets = place_enclaves(true)?;
+        if !options.is_dead && !options.allows_concentration {
+            self.check_target_tolerance(layout, &targets, &place_enclaves(false)?)?;
+        }
         if !options.is_dead {
             self.check_move_margins(layout, status, &targets, options.margin)?;
         }

@@ -141,6 +141,8 @@ impl Cluster {
             source: name.to_owned(),
             targets: Vec::new(),
             is_dead: false,
+            // The alternative is a reboot without these members.
+            allows_concentration: true,
             margin: None,
             timeout,
         };

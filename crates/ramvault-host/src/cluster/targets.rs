@@ -1,5 +1,6 @@
 //! Chooses the new hosts of enclaves that leave theirs, within the limits of domains and hosts.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -9,7 +10,9 @@ use super::capacity::{compute_member_bytes, describe_target, sum_member_bytes};
 use super::retirement::{explain_retired_hosts, is_retired};
 use super::standbys::may_have_unseen_occupant;
 use super::{Cluster, is_drained, is_reachable};
-use crate::placement::{Location, Planner, merge_siblings};
+use crate::placement::{
+    CandidateHost, Location, Planner, check_host_tolerance, compute_host_tolerance, merge_siblings,
+};
 use crate::status::Presence;
 use crate::{ArrayLayout, ArrayStatus, ClusterStatus, HostConfig, Layout, SlotHosts, SlotId};
 
@@ -79,7 +82,37 @@ impl Cluster {
         Ok(())
     }
 
-    /// Returns the new host of every enclave of `source`, or refuses before anything has changed.
+    /// Refuses `targets` if an array would survive fewer host failures than both now and with `ideal_targets`.
+    pub(super) fn check_target_tolerance(
+        &self,
+        layout: &Layout,
+        targets: &[Target],
+        ideal_targets: &[Target],
+    ) -> Result<()> {
+        let map_slots = |targets: &[Target]| {
+            let slots =
+                targets.iter().flat_map(|Target { slots, host }| slots.iter().map(|&id| (id, host.clone())));
+            BTreeMap::from_iter(slots)
+        };
+        let (planned, ideal) = (map_slots(targets), map_slots(ideal_targets));
+        let current = BTreeMap::from_iter(planned.keys().map(|&id| (id, self.get_current_host(layout, id))));
+        for array in BTreeSet::from_iter(planned.keys().map(|id| id.array)) {
+            let ArrayLayout { members, genesis, .. } = &layout.arrays[array];
+            let compute_tolerance = |hosts: &BTreeMap<SlotId, String>| {
+                let members = (0..).zip(members);
+                let hosts =
+                    members.map(|(slot, member)| hosts.get(&SlotId { array, slot }).unwrap_or(&member.host));
+                compute_host_tolerance(hosts, genesis.geometry.loss_tolerance())
+            };
+            let expected = compute_tolerance(&current).min(compute_tolerance(&ideal));
+            check_host_tolerance(compute_tolerance(&planned), expected)
+                .with_context(|| format!("cannot move the members of array {array}"))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the new host of every enclave of `source`, or refuses before anything has changed. Without
+    /// `has_limits`, each host has unlimited capacity.
     pub(super) fn place_enclaves(
         &self,
         layout: &Layout,
@@ -87,6 +120,7 @@ impl Cluster {
         source: &str,
         slots: &[SlotId],
         target_names: &[String],
+        has_limits: bool,
     ) -> Result<Vec<Target>> {
         let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
         for name in target_names {
@@ -109,8 +143,16 @@ impl Cluster {
             host.name != source && !is_own_host && is_available && (is_named || is_default_target)
         };
         let hosts = self.deployment().hosts.iter().filter(is_target);
-        let candidates: Vec<_> =
-            hosts.map(|host| describe_target(host, &member_bytes, layout, status)).collect();
+        let candidates = hosts.map(|host| describe_target(host, &member_bytes, layout, status));
+        let candidates = Vec::from_iter(candidates.map(|host| match has_limits {
+            true => host,
+            false => CandidateHost {
+                free_bytes: u64::MAX,
+                free_port_count: usize::MAX,
+                enclave_limit: None,
+                ..host
+            },
+        }));
         let explain_error =
             |error| if target_names.is_empty() { explain_retired_hosts(error, status) } else { error };
         if candidates.is_empty() && !slots.is_empty() {

@@ -17,9 +17,12 @@ type MemberMetric = (&'static str, MetricType, &'static str, fn(&SlotStatus) -> 
 
 type ArrayMetric = (&'static str, &'static str, fn(&ArrayStatus) -> f64);
 
-const ARRAY_METRICS: [ArrayMetric; 6] = [
+const ARRAY_METRICS: [ArrayMetric; 7] = [
     ("array_voters", "Voters that reach each other", |array| array.count_voters() as f64),
     ("array_healthy_members", "Such voters without damaged sectors", |array| array.count_healthy() as f64),
+    ("array_host_loss_tolerance", "Further hosts that it can lose, whichever they are", |array| {
+        array.host_loss_tolerance as f64
+    }),
     ("array_free_standbys", "Standbys that could take a slot", |array| array.count_free_standbys() as f64),
     ("array_occupied_standbys", "Standbys that have a slot", |array| array.count_occupied_standbys() as f64),
     ("array_recoverable", "1 if only a majority seal lets it serve again", |array| {

@@ -2,13 +2,13 @@
 //!
 //! The arrays of a group share one enclave per slot.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 
 use ramvault_enclave::MAX_TABLE_BYTES;
 use ramvault_enclave::control::MAX_MEMBERS;
 
-use super::{CandidateHost, Location, PlacementError, Planner, StandbyDemand, place_standbys};
+use super::{CandidateHost, DomainSizes, Location, PlacementError, Planner, StandbyDemand, place_standbys};
 use crate::layout::is_zonal_tolerance;
 use crate::{SlotId, StandbyPolicy};
 
@@ -97,9 +97,13 @@ struct Grouping {
 }
 
 impl Grouping {
+    fn count_groups(self) -> usize {
+        self.home_group_count + usize::from(self.has_cache_group)
+    }
+
     /// Returns the arrays of each group. The cache array has the index `home_count`.
     fn divide_arrays(self, home_count: usize) -> Vec<Vec<usize>> {
-        let mut groups = vec![Vec::new(); self.home_group_count + usize::from(self.has_cache_group)];
+        let mut groups = vec![Vec::new(); self.count_groups()];
         (0..home_count).for_each(|array| groups[array % self.home_group_count].push(array));
         groups.last_mut().expect("a volume has a home array").push(home_count);
         groups
@@ -124,12 +128,9 @@ fn get_domain_limit(shapes: &[ArrayShape], arrays: &[usize]) -> usize {
 fn compute_enclave_limit(shapes: &[ArrayShape], candidates: &[CandidateHost]) -> usize {
     let slot_count = shapes.iter().map(|shape| shape.slot_count).max().unwrap_or(0);
     let domain_limit = shapes.iter().map(|shape| shape.domain_limit).min().unwrap_or(0);
-    let mut host_counts = BTreeMap::<&str, usize>::new();
-    candidates.iter().for_each(|host| *host_counts.entry(&host.domain).or_default() += 1);
-    let count_slots =
-        |limit: usize| host_counts.values().map(|count| domain_limit.min(count * limit)).sum::<usize>();
+    let sizes = DomainSizes::from_candidates(candidates);
     (DEFAULT_ENCLAVE_LIMIT..=slot_count)
-        .find(|&limit| count_slots(limit) >= slot_count)
+        .find(|&limit| sizes.count_slots(limit, domain_limit) >= slot_count)
         .unwrap_or(slot_count.max(DEFAULT_ENCLAVE_LIMIT))
 }
 
@@ -231,15 +232,23 @@ pub(super) fn search_groupings(
     let required_bytes: u128 =
         shapes.iter().map(|shape| shape.slot_count as u128 * u128::from(shape.member_bytes)).sum();
     let free_bytes: u128 = empty_planner.candidates.iter().map(|host| u128::from(host.free_bytes)).sum();
+    let max_group_count =
+        enclave_limit.map_or(usize::MAX, |limit| limit * empty_planner.candidates.len() / slot_count);
     let (mut first_error, mut min_group_count) = (None, 0);
     for (grouping, needs_standbys) in groupings {
+        // No further grouping fits, and each would only repeat the first error.
+        if first_error.is_some() && grouping.home_group_count > max_group_count {
+            break;
+        }
+        if grouping.count_groups() < min_group_count {
+            continue;
+        }
         let groups = grouping.divide_arrays(home_count);
         let is_too_large = |arrays: &Vec<usize>| {
             arrays.len() > MAX_MEMBERS
                 || (arrays.len() > 1 && compute_enclave_bytes(shapes, arrays)[0] > MAX_ENCLAVE_BYTES)
         };
-        if groups.len() < min_group_count
-            || groups.iter().any(is_too_large)
+        if groups.iter().any(is_too_large)
             || !is_permitted(&groups)
             || (needs_standbys && required_bytes > free_bytes)
         {

@@ -1,31 +1,33 @@
 //! Decides what a new volume gives up if the hosts lack capacity: first its reserve for spares, and only then the
 //! number of hosts and failure domains that an array spans (`journal/bugs/small-hosts-concentrated-arrays.md`).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use super::{ArrayShape, CandidateHost, Location, PlacementError};
+use super::{ArrayShape, CandidateHost, DomainSizes, Location, PlacementError, compute_host_tolerance};
 
 /// Returns how many of `candidates` one array can span with at most `domain_limit` members per domain.
 pub(super) fn count_usable_hosts(candidates: &[CandidateHost], domain_limit: usize) -> usize {
-    let mut host_counts = BTreeMap::<&str, usize>::new();
-    candidates.iter().for_each(|host| *host_counts.entry(&host.domain).or_default() += 1);
-    host_counts.values().map(|&count| count.min(domain_limit)).sum()
+    DomainSizes::from_candidates(candidates).count_slots(1, domain_limit)
 }
 
 /// Refuses `locations` if their hosts and domains are together more than `tolerance` fewer than `candidates` with
-/// unlimited capacity permit.
+/// unlimited capacity permit. Each host failure that they survive less counts as all hosts and domains.
 pub(super) fn check_spread(
     locations: &[Location],
     candidates: &[CandidateHost],
     domain_limit: usize,
     tolerance: usize,
 ) -> Result<(), PlacementError> {
-    let max_host_count = count_usable_hosts(candidates, domain_limit);
-    let max_domain_count = count_usable_hosts(candidates, 1);
-    let max_spread = max_host_count.min(locations.len()) + max_domain_count.min(locations.len());
-    let host_count = BTreeSet::from_iter(locations.iter().map(|location| &location.host)).len();
+    let (sizes, slot_count) = (DomainSizes::from_candidates(candidates), locations.len());
+    let max_spread =
+        sizes.count_slots(1, domain_limit).min(slot_count) + sizes.count_slots(1, 1).min(slot_count);
+    let hosts = || locations.iter().map(|location| &location.host);
+    let host_count = BTreeSet::from_iter(hosts()).len();
     let domain_count = BTreeSet::from_iter(locations.iter().map(|location| &location.domain)).len();
-    match max_spread.saturating_sub(host_count + domain_count) <= tolerance {
+    let failure_deficit = (sizes.compute_max_host_tolerance(slot_count, domain_limit))
+        .saturating_sub(compute_host_tolerance(hosts(), domain_limit));
+    match max_spread.saturating_sub(host_count + domain_count) + 2 * slot_count * failure_deficit <= tolerance
+    {
         true => Ok(()),
         false => Err(PlacementError::TooConcentrated { host_count, domain_count }),
     }
@@ -51,7 +53,8 @@ pub(crate) fn plan_widest_spread<T>(
     // Without a bound on the spread, an error names the resource that is exhausted.
     let mut best = plan_with_tolerance(usize::MAX)?;
     // A failure tries every grouping, so this bisects, starting with the usual answer.
-    let mut tolerances = 0..2 * alternatives[0].iter().map(|shape| shape.slot_count).max().unwrap_or(0);
+    let mut tolerances =
+        0..alternatives[0].iter().map(|shape| 2 * shape.slot_count * shape.domain_limit).max().unwrap_or(0);
     let mut tolerance = 0;
     while !tolerances.is_empty() {
         match plan_with_tolerance(tolerance) {

@@ -235,7 +235,7 @@ fn three_added_hosts_get_equal_shares_by_the_fewest_moves() {
         let (shapes, mut hosts) = (create_shapes(64, 1), create_separate_hosts(16));
         let plan = plan_volume(&shapes, &hosts[..13], policy).unwrap();
         let enclaves = list_placed_enclaves(&plan, &shapes, &mut hosts);
-        let moves = plan_rebalance(hosts, enclaves.clone());
+        let moves = plan_rebalance(hosts, enclaves.clone(), &[3; 65]);
         assert_eq!(moves.len(), move_count);
         assert!(moves.iter().all(|&(index, host)| host >= 13 && enclaves[index].bytes == bytes));
     }
@@ -325,7 +325,7 @@ proptest! {
     }
 
     #[test]
-    fn no_move_of_a_rebalance_exceeds_a_limit_or_enlarges_the_largest_domain(
+    fn no_move_of_a_rebalance_exceeds_a_limit_or_enlarges_the_largest_domain_without_gain(
         added_hosts in prop::collection::vec((0..9usize, 0..100u64), 1..12),
         domains in prop::collection::vec(0..7usize, 0..12),
         home_count in 1..12usize,
@@ -343,15 +343,24 @@ proptest! {
             own.for_each(|enclave| counts[domains[enclave.host]] += 1);
             counts.into_iter().max()
         };
-        let mut moved_indexes = BTreeSet::new();
-        for (index, host) in plan_rebalance(hosts.clone(), enclaves.clone()) {
+        let (mut moved_indexes, mut enlarged_arrays, initial) = (BTreeSet::new(), BTreeSet::new(), enclaves.clone());
+        for (index, host) in plan_rebalance(hosts.clone(), enclaves.clone(), &vec![3; shapes.len()]) {
             prop_assert!(moved_indexes.insert(index) && hosts[host].has_capacity(enclaves[index].bytes));
             hosts[host].charge_enclave(enclaves[index].bytes);
             let previous = enclaves.clone();
             enclaves[index].host = host;
             for &array in &enclaves[index].arrays {
-                prop_assert!(count_largest_domain(&enclaves, array) <= count_largest_domain(&previous, array));
+                let count = count_largest_domain(&enclaves, array);
+                prop_assert!(count <= Some(3));
+                enlarged_arrays.extend((count > count_largest_domain(&previous, array)).then_some(array));
             }
+        }
+        for array in 0..shapes.len() {
+            let [before, after] = [&initial, &enclaves].map(|enclaves| {
+                let own = enclaves.iter().filter(|enclave| enclave.arrays.contains(&array));
+                compute_host_tolerance(own.map(|enclave| enclave.host), 3)
+            });
+            prop_assert!(after >= before + usize::from(enlarged_arrays.contains(&array)));
         }
     }
 

@@ -33,6 +33,7 @@ impl ArrayStatus {
             role,
             state: ArrayState::Healthy,
             loss_tolerance: 0,
+            host_loss_tolerance: 0,
             lifecycle: None,
             members,
             standbys: Vec::new(),
@@ -51,6 +52,7 @@ impl ArrayStatus {
         array.exclude_isolated_voters(&seen.failed_probes, standby_slots);
         let slot_count = array.members.len();
         array.loss_tolerance = array.count_healthy() as i32 - read_quorum as i32;
+        array.host_loss_tolerance = array.count_tolerated_hosts();
         array.state = match array.count_voters() {
             _ if array.count_healthy() == slot_count => ArrayState::Healthy,
             count if count >= read_quorum => ArrayState::Degraded,

@@ -12,7 +12,7 @@ impl ClusterStatus {
         });
         let refusals = self.hosts.iter().filter_map(describe_refusal);
         let mismatches = self.hosts.iter().filter_map(describe_mismatch);
-        refusals.chain(mismatches).chain(test_warning).collect()
+        refusals.chain(mismatches).chain(self.find_concentration()).chain(test_warning).collect()
     }
 }
 

@@ -39,7 +39,14 @@ fn kill_host_and_wait_for_healing(cluster: &TestCluster, host: &mut TestHost) {
 
 fn create_move_options(source: &str, target: &str) -> MoveOptions {
     let (source, targets) = (source.to_owned(), vec![target.to_owned()]);
-    MoveOptions { source, targets, is_dead: false, margin: Some(0), timeout: TIMEOUT }
+    MoveOptions {
+        source,
+        targets,
+        is_dead: false,
+        allows_concentration: false,
+        margin: Some(0),
+        timeout: TIMEOUT,
+    }
 }
 
 #[track_caller]

@@ -141,7 +141,14 @@ fn a_move_stops_when_healed_slots_have_filled_its_target() {
         wait_until("its slots have healed", || cluster.get_status().is_healthy());
     };
     let (source, targets) = ("h0".to_owned(), vec!["h6".to_owned()]);
-    let options = MoveOptions { source, targets, is_dead: false, margin: Some(2), timeout: TIMEOUT };
+    let options = MoveOptions {
+        source,
+        targets,
+        is_dead: false,
+        allows_concentration: false,
+        margin: Some(2),
+        timeout: TIMEOUT,
+    };
     let error = cluster.cluster().move_slots(&options, &kill_host).unwrap_err();
     assert!(error.to_string().contains("failure domain g has no room"), "{error:#}");
     assert_eq!(cluster.get_status().arrays[0].count_occupied_standbys(), 2);
@@ -261,7 +268,14 @@ fn a_move_keeps_its_margin_if_a_later_slot_fails_first() {
         send_signal(blocker_pid, Signal::CONT);
     };
     let (source, targets) = ("h2".to_owned(), Vec::new());
-    let options = MoveOptions { source, targets, is_dead: false, margin: None, timeout: TIMEOUT };
+    let options = MoveOptions {
+        source,
+        targets,
+        is_dead: false,
+        allows_concentration: false,
+        margin: None,
+        timeout: TIMEOUT,
+    };
     cluster.cluster().move_slots(&options, &block_second_slot).unwrap();
     assert!(cluster.wait_until_healthy().iter_members().all(|member| member.host != "h2"));
 }
@@ -384,6 +398,7 @@ fn a_slot_that_heals_during_a_move_overfills_no_domain() {
         source: "h0".to_owned(),
         targets: vec!["h13".to_owned()],
         is_dead: false,
+        allows_concentration: false,
         margin: Some(1),
         timeout: Duration::from_secs(1),
     };

@@ -4,7 +4,8 @@ use super::*;
 use crate::placement::groups::GroupPlan;
 use crate::placement::tests::{LITERAL, SHARED, create_hosts, create_shapes};
 use crate::placement::{
-    GroupingPolicy, HostedGroup, PlacedEnclave, plan_added_volume, plan_rebalance, plan_volume,
+    GroupingPolicy, HostedGroup, PlacedEnclave, check_volume_tolerance, plan_added_volume, plan_rebalance,
+    plan_volume,
 };
 
 const ARRAY_COUNT: u64 = 65;
@@ -82,10 +83,9 @@ fn an_added_volume_shares_enclaves_if_the_unused_hosts_are_mostly_in_one_domain(
     assert_eq!(count_min_spread(&plan_addition(&hosts, &[group]), &hosts).0, 13);
 }
 
-/// Open bug: a group of its own would take the enclaves of the running volume's standbys.
+/// A group of its own would take the enclaves of the running volume's standbys.
 #[test]
-#[should_panic(expected = "the volume joins a group on 7 hosts")]
-fn an_added_volume_avoids_a_concentrated_group() {
+fn an_added_volume_is_refused_beside_a_concentrated_group() {
     let hosts = create_hosts((0..13).map(|domain| (domain, 1 << 30)));
     let group = HostedGroup {
         hosts: (0..13).map(|slot| (slot / 2).to_string()).collect(),
@@ -93,8 +93,8 @@ fn an_added_volume_avoids_a_concentrated_group() {
         is_open: true,
         ..HostedGroup::default()
     };
-    let spread = count_min_spread(&plan_addition(&hosts, &[group]), &hosts);
-    assert_eq!(spread, (13, 13), "the volume joins a group on 7 hosts");
+    let result = check_volume_tolerance(&plan_addition(&hosts, &[group]), &create_shapes(64, 1), &hosts);
+    assert_eq!(result, Err(PlacementError::LowHostTolerance { actual: 1, expected: 3 }));
 }
 
 /// Returns the index of the chosen alternative, and the fewest hosts of an array.
@@ -126,7 +126,7 @@ fn plan_moves(hosts_by_group: [[usize; 13]; 2]) -> Vec<(usize, usize)> {
         .into_iter()
         .enumerate()
         .flat_map(|(array, hosts)| hosts.map(|host| PlacedEnclave { host, bytes: 32, arrays: vec![array] }));
-    plan_rebalance(create_hosts((0..13).map(|domain| (domain, 32))), enclaves.collect())
+    plan_rebalance(create_hosts((0..13).map(|domain| (domain, 32))), enclaves.collect(), &[3, 3])
 }
 
 #[test]
@@ -137,10 +137,40 @@ fn a_rebalance_spreads_a_group_whose_hosts_are_the_fullest() {
     assert_eq!(BTreeSet::from_iter(source_hosts), BTreeSet::from_iter(0..6));
 }
 
-/// Open bug: only uneven memory causes a move.
 #[test]
-#[should_panic(expected = "both groups stay on 7 hosts")]
 fn a_rebalance_spreads_concentrated_groups_on_evenly_loaded_hosts() {
-    let moves = plan_moves([std::array::from_fn(|slot| 12 - slot / 2), std::array::from_fn(|slot| slot / 2)]);
-    assert!(!moves.is_empty(), "both groups stay on 7 hosts");
+    let mut groups = [std::array::from_fn(|slot| 12 - slot / 2), std::array::from_fn(|slot| slot / 2)];
+    plan_moves(groups).into_iter().for_each(|(index, host)| groups[index / 13][index % 13] = host);
+    assert_eq!(groups.map(|hosts| compute_host_tolerance(hosts, 3)), [3, 3]);
+    assert_eq!(plan_moves(groups), []);
+}
+
+#[test]
+fn a_rebalance_attains_the_host_tolerance_of_every_grown_fleet() {
+    for (domain_count, domain_limit) in [(3, 5), (4, 4), (5, 3), (7, 3), (13, 3), (20, 3)] {
+        let shapes = [ArrayShape {
+            slot_count: 10 + domain_limit,
+            domain_limit,
+            member_bytes: 1,
+            spread_tolerance: 0,
+        }; 4];
+        for (old_count, new_count) in (5..20).flat_map(|old| (old..22).map(move |new| (old, new))) {
+            let hosts = create_hosts((0..new_count).map(|index| (index % domain_count, 1 << 30)));
+            let plan_arrays = |shapes: &[ArrayShape]| plan_volume(shapes, &hosts[..old_count], SHARED);
+            let mut groups = plan_widest_spread(&[shapes.to_vec()], plan_arrays).unwrap().1.groups;
+            assert_eq!(check_volume_tolerance(&groups, &shapes, &hosts[..old_count]), Ok(()));
+            let enclaves = groups.iter().flat_map(|GroupPlan { arrays, hosts }| {
+                hosts.iter().map(|name| PlacedEnclave {
+                    host: name.parse().unwrap(),
+                    bytes: 1,
+                    arrays: arrays.clone(),
+                })
+            });
+            for (index, host) in plan_rebalance(hosts.clone(), enclaves.collect(), &[domain_limit; 4]) {
+                groups[index / shapes[0].slot_count].hosts[index % shapes[0].slot_count] = host.to_string();
+            }
+            let result = check_volume_tolerance(&groups, &shapes, &hosts);
+            assert_eq!(result, Ok(()), "from {old_count} to {new_count} hosts in {domain_count} domains");
+        }
+    }
 }
