@@ -20,7 +20,7 @@ use ramvault_protocol::{
     ArrayId, DomainId, Epoch, Genesis, MemberConfig, MemberStatus, NodeKey, PrefillKind, RecoverError,
     RecoverOrder, Release, Slot, SlotSet, Timestamp,
 };
-use ramvault_transport::{Address, TransportStatus};
+use ramvault_transport::{Address, PortForwarding, TransportStatus};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{ControlClient, ControlError};
@@ -181,6 +181,9 @@ pub struct Assignment {
     /// listener there once it is no longer a candidate.
     #[serde(default)]
     pub incumbent_address: Option<Address>,
+    /// Set behind NAT.
+    #[serde(default)]
+    pub port_forwarding: Option<PortForwarding>,
     /// The members that the host saw exit, or that an operator has declared dead. The enclave replaces these as an
     /// ordinary joiner, and any other only after its `prefill`.
     #[serde(default)]
@@ -209,6 +212,7 @@ impl Assignment {
             refill_limit: None,
             prefill: None,
             incumbent_address: None,
+            port_forwarding: None,
             dead_members: None,
             exited_members: Vec::new(),
             array_index: None,

@@ -1,6 +1,7 @@
 //! Socket addresses and their text form.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::{fmt, io};
@@ -37,6 +38,24 @@ impl Address {
             Self::Unix(path) => SockAddr::unix(path),
             Self::Vsock { cid, port } => Ok(SockAddr::vsock(*cid, *port)),
         }
+    }
+}
+
+/// How a NAT gateway forwards to this machine. Many do not route the machine's own packets back to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PortForwarding {
+    pub advertised_ip: IpAddr,
+    pub listen_ip: IpAddr,
+    /// The gateway may forward other ports to other machines.
+    pub ports: RangeInclusive<u16>,
+}
+
+impl PortForwarding {
+    /// Returns the listen address behind `address`, if that is on this machine.
+    pub fn find_listen_address(&self, address: &Address) -> Option<Address> {
+        let address = address.as_tcp()?;
+        (address.ip() == self.advertised_ip && self.ports.contains(&address.port()))
+            .then(|| SocketAddr::new(self.listen_ip, address.port()).into())
     }
 }
 
@@ -94,6 +113,17 @@ impl From<Address> for String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_forwarded_ports_of_the_advertised_ip_are_local() {
+        let (advertised_ip, listen_ip) = ([192, 0, 2, 1].into(), [10, 0, 0, 2].into());
+        let forwarding = PortForwarding { advertised_ip, listen_ip, ports: 7000..=7099 };
+        let addresses = ["192.0.2.1:7099", "192.0.2.1:7100", "192.0.2.2:7000", "vsock:3:7000"];
+        assert_eq!(
+            addresses.map(|text| forwarding.find_listen_address(&text.parse().unwrap())),
+            ["10.0.0.2:7099".parse().ok(), None, None, None]
+        );
+    }
 
     #[test]
     fn parses_its_own_text_form() {

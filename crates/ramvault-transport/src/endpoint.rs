@@ -59,6 +59,7 @@ pub struct EndpointState {
     own_slot: Option<Slot>,
     /// See `set_incumbent_address`.
     incumbent_address: Option<Address>,
+    port_forwarding: Option<crate::PortForwarding>,
     /// A channel that was opening at the change has announced the previous `advertised_address`.
     has_changed_address: bool,
     /// The open channels, oldest first.
@@ -87,6 +88,7 @@ impl EndpointState {
             id,
             own_slot,
             incumbent_address: None,
+            port_forwarding: None,
             has_changed_address: false,
             routes: Vec::new(),
             timed_out_clients: VecDeque::new(),
@@ -250,6 +252,11 @@ impl EndpointMut<'_> {
     /// Sets where to dial the other member of this member's own slot, if not at the address that it advertises.
     pub fn set_incumbent_address(&mut self, address: Option<Address>) {
         self.state.incumbent_address = address;
+    }
+
+    /// Makes this endpoint dial the members of its own machine at their listen addresses.
+    pub fn set_port_forwarding(&mut self, forwarding: Option<crate::PortForwarding>) {
+        self.state.port_forwarding = forwarding;
     }
 
     /// Sets the address at which others reach this member, and tells its peers.

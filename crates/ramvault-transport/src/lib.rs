@@ -19,7 +19,7 @@ mod transport;
 mod verifier;
 mod yield_timer;
 
-pub use address::{Address, AddressError};
+pub use address::{Address, AddressError, PortForwarding};
 pub use endpoint::{Endpoint, EndpointEvent, EndpointId, EndpointMut, EndpointRef};
 pub use links::SendJob;
 pub use liveness::MAX_SESSION_SILENCE;

@@ -58,6 +58,15 @@ fn a_volume_on_five_hosts_converts_without_overfilling_a_domain() {
     load.verify_with(|| cluster.attach());
 }
 
+/// A member of the home needs 11.6 MiB, and one of the cache array 5.9. A host has up to two of each.
+#[test]
+fn a_conversion_is_refused_if_the_leader_has_no_room_for_its_successor() {
+    let volume = ["--arrays=1", "--sectors=6000", "--cache-lines=1024", LITERAL];
+    let (cluster, _hosts) = TestDeployment::start(&DOMAINS, "memory_mib = 43").create_volume(&volume);
+    assert_refusal(cluster.run(&["convert", "--timeout-seconds=60"]), "MiB or a port for its successor");
+    assert!(cluster.get_status().iter_members().all(|member| member.pending_leave.is_none()));
+}
+
 #[test]
 fn an_interrupted_conversion_survives_a_hosts_reboot_and_continues() {
     let (cluster, mut hosts) = start_deployment(7);

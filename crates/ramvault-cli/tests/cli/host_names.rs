@@ -1,12 +1,12 @@
-//! Host names with several addresses.
+//! Host names with several addresses, and hosts behind NAT.
 
 use std::fmt::Write;
 use std::fs;
 use std::process::Command;
 
 use crate::support::privileges::{create_fleet, run_in_namespaces};
-use crate::support::wait_until;
-use ramvault_harness::fleet::{BRIDGE, CONTROL_PORT, run_ip, run_program};
+use crate::support::{ENCLAVE, LITERAL, wait_until};
+use ramvault_harness::fleet::{BRIDGE, CONTROL_PORT, Fleet, run_ip, run_program};
 use ramvault_host::Cluster;
 
 #[test]
@@ -44,26 +44,49 @@ fn second_dns_record() {
     });
 }
 
+/// Starts five daemons. The gateway of h0 does not route its packets back to it.
+fn create_fleet_with_nat() -> Fleet {
+    let fleet = create_fleet(&["a", "b", "c", "d", "e"]);
+    let machine = &fleet.machines[0];
+    run_ip("-n h0 addr add 172.30.0.2/32 dev lo").unwrap();
+    run_ip("-n h0 addr add 172.31.0.2/32 dev lo").unwrap();
+    let translation = format!(
+        "add table ip nat; add chain ip nat input {{ type nat hook prerouting priority -100; }}; \
+             add rule ip nat input ip daddr {} dnat to 172.30.0.2",
+        machine.address
+    );
+    run_program(machine.create_command("nft").arg(translation)).unwrap();
+    let deployment_path = fleet.operator_directory.join("hosts.toml");
+    let fields = format!("\naddress = \"h0.test:{CONTROL_PORT}\"\nadvertised_address = ");
+    let deployment = fs::read_to_string(&deployment_path).unwrap().replacen("\naddress = ", &fields, 1);
+    fs::write(&deployment_path, deployment).unwrap();
+    fs::write("/run/hosts", "172.30.0.2 h0.test\n").unwrap();
+    run_program(Command::new("mount").args(["--bind", "/run/hosts", "/etc/hosts"])).unwrap();
+    fleet.start_daemons().unwrap();
+    fleet
+}
+
+#[test]
+fn a_successor_reaches_its_incumbent_behind_nat() {
+    run_in_namespaces(|| {
+        let fleet = create_fleet_with_nat();
+        let run_command =
+            |name, arguments: &[&str]| run_program(fleet.create_command(name).args(arguments)).unwrap();
+        run_command("create", &["--arrays=1", "--sectors=64", LITERAL]);
+        run_command("convert", &["--margin=2", "--timeout-seconds=90"]);
+        fs::write("/run/second", [fs::read(ENCLAVE).unwrap(), b"second".into()].concat()).unwrap();
+        run_command("sign", &["/run/second", "--release=2"]);
+        run_command("upgrade", &["/run/second", "--margin=2", "--timeout-seconds=90"]);
+        let status = Cluster::open(&fleet.operator_directory).unwrap().get_status();
+        assert!(status.iter_members().all(|member| member.release == 2 && member.report.has_shared_enclave));
+    });
+}
+
 #[test]
 fn a_second_dns_record_does_not_move_a_host_behind_nat() {
     run_in_namespaces(|| {
-        let fleet = create_fleet(&["a", "b", "c", "d", "e"]);
+        let fleet = create_fleet_with_nat();
         let machine = &fleet.machines[0];
-        run_ip("-n h0 addr add 172.30.0.2/32 dev lo").unwrap();
-        run_ip("-n h0 addr add 172.31.0.2/32 dev lo").unwrap();
-        let translation = format!(
-            "add table ip nat; add chain ip nat input {{ type nat hook prerouting priority -100; }}; \
-             add rule ip nat input ip daddr {} dnat to 172.30.0.2",
-            machine.address
-        );
-        run_program(machine.create_command("nft").arg(translation)).unwrap();
-        let deployment_path = fleet.operator_directory.join("hosts.toml");
-        let fields = format!("\naddress = \"h0.test:{CONTROL_PORT}\"\nadvertised_address = ");
-        let deployment = fs::read_to_string(&deployment_path).unwrap().replacen("\naddress = ", &fields, 1);
-        fs::write(&deployment_path, deployment).unwrap();
-        fs::write("/run/hosts", "172.30.0.2 h0.test\n").unwrap();
-        run_program(Command::new("mount").args(["--bind", "/run/hosts", "/etc/hosts"])).unwrap();
-        fleet.start_daemons().unwrap();
         run_program(fleet.create_command("create").args(["--arrays", "1", "--sectors", "64"])).unwrap();
         let cluster = Cluster::open(&fleet.operator_directory).unwrap();
         let list_pids = || Vec::from_iter(cluster.get_status().iter_members().map(|member| member.pid));

@@ -71,7 +71,10 @@ impl Enclave {
                 member,
                 EndpointSetup { genesis: &genesis, addresses, member: Some(endpoint) },
             )?;
-            lane.with_member(now, key, |_, mut endpoint| endpoint.set_incumbent_address(incumbent_address));
+            lane.with_member(now, key, |_, mut endpoint| {
+                endpoint.set_incumbent_address(incumbent_address);
+                endpoint.set_port_forwarding(assignment.port_forwarding);
+            });
             Ok(())
         });
         result.map_err(|error| RequestError::from_system_call("start the endpoint".to_owned(), error))

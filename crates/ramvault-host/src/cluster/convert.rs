@@ -126,10 +126,13 @@ impl Cluster {
                 spread_tolerance: 0,
             });
             let hosts = array.members.iter().map(|member| member.host.clone()).collect();
-            arrays.push(CurrentArray { hosts, leader: None });
+            arrays.push(CurrentArray { hosts, leader: None, peers: BTreeSet::new() });
         }
         for slots in layout.list_enclaves() {
-            slots[1..].iter().for_each(|id| arrays[id.array].leader = Some(slots[0].array));
+            slots[1..].iter().for_each(|id| arrays[id.array].peers.extend([slots[0].array]));
+        }
+        for group in layout.list_groups() {
+            group[1..].iter().for_each(|&array| arrays[array].leader = Some(group[0]));
         }
         let candidates =
             Vec::from_iter(self.iter_available_hosts(status).map(|host| describe_empty_host(host, status)));
@@ -138,6 +141,7 @@ impl Cluster {
     }
 
     /// Chooses at most one slot per array. A host must hold each new member beside the one that it replaces.
+    /// The first to join a dedicated enclave also makes the host replace that enclave's member.
     fn plan_conversion_round(
         &self,
         layout: &Layout,
@@ -148,6 +152,12 @@ impl Cluster {
         let hosts = self.iter_available_hosts(status);
         let candidates = hosts.map(|host| describe_target(host, &member_bytes, layout, status)).collect();
         let (mut planner, mut destinations) = (Planner { candidates, domain_limit: 0 }, BTreeMap::new());
+        let compute_join_bytes = |id: SlotId, destinations: &BTreeMap<SlotId, Destination>| {
+            let leader = pending[&id];
+            let is_shared = status.get_member(leader).report.has_shared_enclave
+                || destinations.values().any(|other| *other == Destination::Enclave(leader));
+            member_bytes[id.array] + if is_shared { 0 } else { member_bytes[leader.array] }
+        };
         for array in BTreeSet::from_iter(pending.keys().map(|id| id.array)) {
             let (slot_count, bytes) = (layout.arrays[array].members.len(), member_bytes[array]);
             let ids = Vec::from_iter((0..slot_count as u8).map(|slot| SlotId { array, slot }));
@@ -165,13 +175,14 @@ impl Cluster {
             let slots = Vec::from_iter(ids.iter().filter(|id| pending.contains_key(id)).map(|id| id.slot));
             let is_target = |host: &CandidateHost, slot: u8| host.name == targets[usize::from(slot)].host;
             let has_memory = |slot| {
+                let bytes = compute_join_bytes(SlotId { array, slot }, &destinations);
                 planner.candidates.iter().any(|host| is_target(host, slot) && host.free_bytes >= bytes)
             };
             match choose_conversion_step(&domains[0], &domains[1], &slots, planner.domain_limit, has_memory) {
                 Some(ConversionStep::Join(slot)) => {
                     let hosts = planner.candidates.iter_mut().filter(|host| is_target(host, slot));
-                    hosts.for_each(|host| host.free_bytes -= bytes);
                     let id = SlotId { array, slot };
+                    hosts.for_each(|host| host.free_bytes -= compute_join_bytes(id, &destinations));
                     destinations.insert(id, Destination::Enclave(pending[&id]));
                 }
                 Some(ConversionStep::Vacate(slot)) => {
@@ -187,7 +198,7 @@ impl Cluster {
                 "cannot convert {id}: host {}, or another on its way there, lacks {} MiB or a port for its successor; \
                  free them, and run the command again",
                 layout.get_member(*leader).host,
-                member_bytes[id.array].div_ceil(1 << 20)
+                compute_join_bytes(*id, &destinations).div_ceil(1 << 20)
             );
         }
         Ok(destinations)

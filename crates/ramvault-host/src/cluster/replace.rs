@@ -116,6 +116,14 @@ fn list_unblocked_slots(
     enclaves.into_iter().flatten().collect()
 }
 
+/// A refill below the read quorum needs every joiner that the majority seal has listed.
+fn is_needed_for_recovery(layout: &Layout, status: &ClusterStatus, member: &SlotStatus) -> bool {
+    member.has_answered()
+        && member.report.state == MemberState::Refilling
+        && status.arrays[member.array].count_voters()
+            < layout.arrays[member.array].genesis.geometry.read_quorum()
+}
+
 /// Returns the pending slots of the enclaves that can be replaced now. An enclave waits until all of them can.
 fn select_enclaves(
     layout: &Layout,
@@ -129,7 +137,8 @@ fn select_enclaves(
     enclaves.retain(|slots| {
         let can_replace = |id: &SlotId| {
             let member = status.get_member(*id);
-            replaceable.contains(id) || (is_down(status, member) && has_margin(member))
+            !is_needed_for_recovery(layout, status, member)
+                && (replaceable.contains(id) || (is_down(status, member) && has_margin(member)))
         };
         let is_selected = slots.iter().all(can_replace);
         if is_selected {
@@ -403,7 +412,6 @@ mod tests {
 
     /// Open bug: the host then ends a joiner that the refill after `recover` needs.
     #[test]
-    #[should_panic(expected = "a joiner of the recovering array is replaced")]
     fn no_member_of_an_array_without_a_read_quorum_is_replaced() {
         let (deployment, layout) = (create_deployment(13), create_layout());
         let mut slots = create_voters(&layout);

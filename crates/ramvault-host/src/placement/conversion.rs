@@ -3,6 +3,8 @@
 //! The first array of each group, its leader, stays, and the others join its enclaves. So the layout itself shows how
 //! far an interrupted conversion has come.
 
+use std::collections::BTreeSet;
+
 use super::groups::{compute_enclave_bytes, search_groupings};
 use super::{ArrayShape, CandidateHost, GroupingPolicy, PlacementError, Planner, VolumePlan};
 
@@ -10,8 +12,10 @@ use super::{ArrayShape, CandidateHost, GroupingPolicy, PlacementError, Planner, 
 pub(crate) struct CurrentArray {
     /// Indexed by slot. Each is among the candidates.
     pub hosts: Vec<String>,
-    /// The first array with which it already shares an enclave, if that precedes it.
+    /// The first array with which it already shares every enclave, if that precedes it.
     pub leader: Option<usize>,
+    /// The first array of each of its enclaves. A `rebalance` may have moved the leader out of some.
+    pub peers: BTreeSet<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +35,10 @@ pub(crate) fn plan_conversion(
 ) -> Result<VolumePlan, PlacementError> {
     let keeps_leaders = |groups: &[Vec<usize>]| {
         groups.iter().all(|group| {
-            group.iter().all(|&array| arrays[array].leader.is_none_or(|leader| leader == group[0]))
+            group.iter().map(|&array| &arrays[array]).all(|CurrentArray { leader, peers, .. }| {
+                leader.is_none_or(|leader| leader == group[0])
+                    && peers.iter().all(|peer| group.contains(peer))
+            })
         })
     };
     let place_groups = |planner: &mut Planner, groups: &[Vec<usize>]| {

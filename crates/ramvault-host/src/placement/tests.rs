@@ -187,7 +187,11 @@ fn fifty_hosts_form_three_disjoint_sets_in_both_layouts() {
 }
 
 fn list_current_arrays(plan: &VolumePlan) -> Vec<CurrentArray> {
-    let create_array = |group: &groups::GroupPlan| CurrentArray { hosts: group.hosts.clone(), leader: None };
+    let create_array = |group: &groups::GroupPlan| CurrentArray {
+        hosts: group.hosts.clone(),
+        leader: None,
+        peers: BTreeSet::new(),
+    };
     plan.groups.iter().map(create_array).collect()
 }
 
@@ -201,6 +205,17 @@ fn a_conversion_keeps_the_first_arrays_hosts_and_the_groups_that_it_has_begun() 
 
     arrays[1].leader = Some(0);
     assert_eq!(list_group_sizes(&plan_conversion(&shapes, &hosts, SHARED, &arrays).unwrap()), [8, 1]);
+    let pairs = GroupingPolicy { members_per_enclave: NonZeroUsize::new(2), ..SHARED };
+    assert_eq!(plan_conversion(&shapes, &hosts, pairs, &arrays), Err(PlacementError::AlreadyGrouped));
+}
+
+#[test]
+fn a_conversion_continues_after_its_leader_has_moved_out_of_an_enclave() {
+    let (shapes, hosts) = (create_shapes(3, 1), create_separate_hosts(13));
+    let mut arrays = list_current_arrays(&plan_volume(&shapes, &hosts, LITERAL).unwrap());
+    arrays[1].peers = [0].into();
+    arrays[2].peers = [0, 1].into();
+    assert_eq!(list_group_sizes(&plan_conversion(&shapes, &hosts, SHARED, &arrays).unwrap()), [3, 1]);
     let pairs = GroupingPolicy { members_per_enclave: NonZeroUsize::new(2), ..SHARED };
     assert_eq!(plan_conversion(&shapes, &hosts, pairs, &arrays), Err(PlacementError::AlreadyGrouped));
 }

@@ -62,7 +62,7 @@ impl Supervisor {
         let (_, array) = self.get_target(id)?.array.with_context(|| format!("{id} has no array yet"))?;
         let reservation = self.reserve_port(&self.shared.table.lock())?;
         let member = self.shared.start_clone(id, reservation.address(), certificate)?;
-        member.set_array(&array, None, None);
+        member.set_array(&array, None, None, None);
         // It listens before it reports its boot key. After a failure, `get_refusal` has the cause.
         member
             .wait_for_attestation(id, std::time::Instant::now() + super::initial_members::BOOT_TIMEOUT)

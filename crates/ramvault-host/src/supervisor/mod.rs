@@ -96,12 +96,19 @@ impl Supervisor {
         lifetime: EnclaveLifetime,
         is_deployed: bool,
     ) -> Result<Self> {
+        let advertised_ip = config.resolve_advertised_ip()?;
+        let ports = config.get_port_range().unwrap_or(0..=u16::MAX);
         let shared = Arc::new(Shared {
             ip,
             launcher: Launcher::new(directory, config, lifetime, is_deployed)?,
             monitor: Monitor::new()?,
             table: Mutex::new(SlotTable {
                 memory_limit_bytes: config.get_memory_limit_bytes(),
+                port_forwarding: advertised_ip.map(|advertised_ip| ramvault_transport::PortForwarding {
+                    advertised_ip,
+                    listen_ip: ip,
+                    ports,
+                }),
                 ..SlotTable::default()
             }),
             table_changed: Condvar::new(),
@@ -111,7 +118,6 @@ impl Supervisor {
             is_stopping: AtomicBool::new(false),
         });
         let (monitor, starter, budget) = (shared.clone(), shared.clone(), shared.clone());
-        let advertised_ip = config.resolve_advertised_ip()?;
         let memory_survey = shared.table.lock().memory_survey.clone();
         let (config, directory) = (config.clone(), directory.clone());
         let supervisor = Self { config, directory, advertised_ip, translator, shared, memory_survey };

@@ -9,6 +9,7 @@ use parking_lot::RwLock;
 use ramvault_channel::{Measurement, ReleaseCertificate};
 use ramvault_enclave::control::EnclaveStatus;
 use ramvault_protocol::{ArrayId, Lease};
+use ramvault_transport::PortForwarding;
 
 use super::discovery::EnclaveLabel;
 use super::enclave::{Enclave, HostedMember, Proof, SpareAddress};
@@ -47,6 +48,8 @@ pub(super) struct SlotTable {
     /// All that the layout names. An adopted enclave needs its own for new members and to renew its evidence.
     pub certificates: Vec<ReleaseCertificate>,
     pub spare_address: Option<SpareAddress>,
+    /// Set behind NAT.
+    pub port_forwarding: Option<PortForwarding>,
     /// The port whose next enclave may start at `spare_address`.
     pub spare_user: Option<u16>,
     /// The layout's. The enclave at `spare_address` is one more.
@@ -204,6 +207,7 @@ impl SlotTable {
                     array,
                     (!slot.omits_dead_members).then_some(&slot.dead_members),
                     self.spare_address,
+                    self.port_forwarding.as_ref(),
                 );
                 is_cancelled |= member.is_obsolete_standby(array);
             }

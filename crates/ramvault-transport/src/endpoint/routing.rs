@@ -123,7 +123,10 @@ impl EndpointMut<'_> {
             self.shared.links.close_channel(now, dial);
         }
         if let Some(address) = dialer.start_attempt(now) {
-            let dial = self.shared.links.start_dial(now, self.state.id, address.clone(), false);
+            let forwarding = self.state.port_forwarding.as_ref();
+            let listen_address = forwarding.and_then(|forwarding| forwarding.find_listen_address(&address));
+            let target = listen_address.unwrap_or_else(|| address.clone());
+            let dial = self.shared.links.start_dial(now, self.state.id, target, false);
             dialer.pending_dial = Some((dial, address));
         }
     }

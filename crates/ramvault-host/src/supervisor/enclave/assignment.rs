@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ramvault_enclave::control::{Assignment, MemberRequest};
 use ramvault_protocol::{PrefillKind, Release, Role, Slot};
+use ramvault_transport::PortForwarding;
 
 use super::connection::RequestKind;
 use super::join_lease::require_lease_from_start;
@@ -21,6 +22,7 @@ pub(super) struct AssignmentPlan {
     pub(super) dead_members: Option<DeadMembers>,
     /// What the member advertises if its enclave listens only at the spare address.
     spare_address: Option<SocketAddr>,
+    port_forwarding: Option<PortForwarding>,
     /// By slot, the addresses that the member has been told.
     sent_addresses: Vec<Option<SocketAddr>>,
     /// The last [`MemberRequest::SetLayoutRelease`].
@@ -48,6 +50,7 @@ impl HostedMember {
         array: &Arc<ArrayLayout>,
         dead_members: Option<&DeadMembers>,
         spare_address: Option<SpareAddress>,
+        port_forwarding: Option<&PortForwarding>,
     ) {
         let (enclave, state) = (&self.enclave, &mut *self.enclave.state.lock());
         let member = self.get_state_mut(state);
@@ -55,6 +58,7 @@ impl HostedMember {
         if !member.is_assignment_sent {
             member.plan.dead_members = dead_members.cloned();
             member.plan.spare_address = spare_address.map(|spare| spare.advertised_address);
+            member.plan.port_forwarding = port_forwarding.cloned();
             return enclave.send_assignment(state, self.index);
         }
         let may_join = member.status.as_ref().is_none_or(|(_, status)| status.member.role != Role::Voter);
@@ -94,7 +98,7 @@ impl HostedMember {
 
 impl Enclave {
     /// Returns the advertised address of the slot `index`. For a slot of the host of `own_slot` it returns the listen
-    /// address, because many NAT gateways do not route a machine's packets back to it.
+    /// address, because an enclave of release 0.4.0 or older ignores its [`PortForwarding`].
     fn get_dial_address(&self, array: &ArrayLayout, own_slot: u8, index: usize) -> SocketAddr {
         let own_index = usize::from(own_slot);
         let mut address = array.members[index].address;
@@ -155,6 +159,7 @@ impl Enclave {
             },
             incumbent_address: (member.is_successor && !self.is_shared())
                 .then(|| self.primary_address.into()),
+            port_forwarding: member.plan.port_forwarding.clone(),
             dead_members: dead_members.clone().map(|members| members.keys),
             exited_members: dead_members.clone().unwrap_or_default().exited_keys,
             array_index: member.id.map(|id| id.array),
