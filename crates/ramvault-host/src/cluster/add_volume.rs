@@ -9,6 +9,7 @@ use ramvault::Credential;
 use ramvault_channel::ReleaseCertificate;
 use ramvault_protocol::MemoryPlan;
 
+use super::added_build::choose_added_build;
 use super::commit::CONFLICT_MESSAGE;
 use super::compatibility::check_host_releases;
 use super::create::{
@@ -91,9 +92,9 @@ impl Cluster {
     ) -> Result<()> {
         // A host that has no layout yet takes initial members only for a first volume.
         self.publish_layout(self.get_layout(), status);
-        let (addition, status) = self.plan_with_standbys(options)?;
+        let (addition, status) = self.plan_with_standbys(options, certificate)?;
         let (base, hosts) = (self.get_layout(), &self.hosts);
-        ensure!(base.iter_members().all(|(_, member)| member.certificate == *certificate), CONFLICT_MESSAGE);
+        choose_added_build(&base, &status, Some(certificate)).context(CONFLICT_MESSAGE)?;
         let enclaves = self.list_planned_enclaves(&base, &addition);
         let new_counts = count_new_enclaves(&enclaves);
         let has_base = |host: &HostConfig| has_generation(&status, &host.name, base.generation);
@@ -156,9 +157,13 @@ impl Cluster {
     /// Returns a plan for the current layout, and its status. If the free standbys keep the volume out, or its homes out
     /// of their best groups, it first commits a generation that drops them. A further group would take the memory of
     /// the hosts without members, which every group needs for its standbys once it has grown.
-    fn plan_with_standbys(&self, options: &VolumeOptions) -> Result<(Addition, ClusterStatus)> {
+    fn plan_with_standbys(
+        &self,
+        options: &VolumeOptions,
+        certificate: &ReleaseCertificate,
+    ) -> Result<(Addition, ClusterStatus)> {
         let (status, base) = (self.get_status(), self.get_layout());
-        let result = self.plan_addition(options, &base, &status);
+        let result = self.plan_addition(options, certificate, &base, &status);
         // The volume may fit once a host has returned, and until then its groups need their standbys most.
         if check_slot_hosts(&base, &status).is_err() {
             return Ok((result?, status));
@@ -166,19 +171,20 @@ impl Cluster {
         let reduced = self.remove_free_standbys(&base, &status);
         // A lower spare limit comes before the loss of standbys.
         let options = &result.as_ref().map_or(options, |addition| &addition.options).clone();
-        match (result, self.plan_addition(options, &reduced, &status)) {
+        match (result, self.plan_addition(options, certificate, &reduced, &status)) {
             (Ok(addition), Ok(best)) if addition.list_home_groups() != best.list_home_groups() => {}
             (Ok(addition), _) => return Ok((addition, status)),
             (Err(_), best) => drop(best?),
         }
         self.commit_layout(&base, reduced, &status)?;
         let status = self.get_status();
-        Ok((self.plan_addition(options, &self.get_layout(), &status)?, status))
+        Ok((self.plan_addition(options, certificate, &self.get_layout(), &status)?, status))
     }
 
     fn plan_addition(
         &self,
         options: &VolumeOptions,
+        certificate: &ReleaseCertificate,
         layout: &Layout,
         status: &ClusterStatus,
     ) -> Result<Addition> {
@@ -200,6 +206,7 @@ impl Cluster {
                 is_open: members.all(|member| {
                     member.report.state != MemberState::Unreachable
                         && member.pending_leave.is_none()
+                        && layout.get_member(member.get_id()).certificate == *certificate
                         && member.report.has_shared_enclave
                         && member.address == layout.get_member(member.get_id()).address
                         && is_available(&member.host)
@@ -312,7 +319,7 @@ fn prepare_directory(directory: &ClusterDirectory, source: &Cluster) -> Result<D
     Ok(lock)
 }
 
-/// Returns the build that every member runs. An enclave has one build, and `upgrade` expects one in all.
+/// Returns the new volume's build.
 fn check_deployment(
     layout: &Layout,
     status: &ClusterStatus,
@@ -321,29 +328,13 @@ fn check_deployment(
 ) -> Result<ReleaseCertificate> {
     check_host_releases(&status.hosts, "create --hosts-from")?;
     status.check_machines()?;
-    let certificate = &layout.get_first_array().1.members[0].certificate;
-    for (id, planned) in layout.iter_members() {
-        let member = status.get_member(id);
-        ensure!(
-            planned.certificate == *certificate && member.release == certificate.release,
-            "{id} has another build than the others; finish `ramvault upgrade` first"
-        );
-        ensure!(
-            member.report.supports_majority_seal || !member.has_answered() || member.report.is_blank,
-            "{id} runs or admits an enclave of release 0.3.0; run `ramvault upgrade` first, without --keep-min-release"
-        );
-    }
-    ensure!(
-        build.is_none_or(|build| build.certificate() == certificate),
-        "--enclave is not release {}, which the deployment runs; omit it, or run `ramvault upgrade` first",
-        certificate.release
-    );
+    let certificate = choose_added_build(layout, status, build.map(Build::certificate))?;
     ensure!(
         layout.is_shared() || options.members_per_enclave == Some(NonZeroUsize::MIN),
         "each member of the deployment has its own enclave; run `ramvault convert` first, or pass \
          --members-per-enclave 1"
     );
-    Ok(certificate.clone())
+    Ok(certificate)
 }
 
 fn check_layout_size(layout: &Layout) -> Result<()> {
@@ -356,30 +347,4 @@ fn check_layout_size(layout: &Layout) -> Result<()> {
         );
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::status::fixtures::{create_deployment, create_layout, create_status, create_voters};
-
-    /// Open bug: no upgrade changes a lost array, so no volume can be added to receive the readable sectors.
-    #[test]
-    #[should_panic(expected = "finish `ramvault upgrade` first")]
-    fn a_volume_can_be_added_beside_a_home_that_was_lost_during_an_upgrade() {
-        let (deployment, mut layout) = (create_deployment(13), create_layout());
-        let options =
-            VolumeOptions { members_per_enclave: Some(NonZeroUsize::MIN), ..VolumeOptions::default() };
-        let check_beside_lost_home = |layout: &Layout| {
-            let mut status = create_status(layout, &deployment.hosts, &[], &create_voters(layout));
-            status.arrays[1].state = crate::ArrayState::Lost;
-            check_deployment(layout, &status, &options, None)
-        };
-        assert!(check_beside_lost_home(&layout).is_ok());
-        for (index, array) in layout.arrays.iter_mut().enumerate() {
-            let upgraded_count = if index == 1 { 7 } else { 13 };
-            array.members[..upgraded_count].iter_mut().for_each(|member| member.certificate.release += 1);
-        }
-        check_beside_lost_home(&layout).unwrap();
-    }
 }

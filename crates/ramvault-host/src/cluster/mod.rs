@@ -1,6 +1,7 @@
 //! The operator's side of a cluster. It works from any machine that has the cluster directory.
 
 mod add_volume;
+mod added_build;
 mod addresses;
 mod capacity;
 mod claim;

@@ -32,6 +32,14 @@ fn check_signer_release<'a>(mut members: impl Iterator<Item = &'a SlotStatus>) -
     }
 }
 
+/// No member can join a lost array. Its enclaves never become empty, so their other arrays keep their build too.
+pub(super) fn list_unupgradable_arrays(layout: &Layout, status: &ClusterStatus) -> Vec<usize> {
+    let lost_members =
+        status.iter_members().filter(|member| status.arrays[member.array].state == ArrayState::Lost);
+    let lost_slots = layout.expand_to_enclaves(lost_members.map(SlotStatus::get_id));
+    Vec::from_iter(BTreeSet::from_iter(lost_slots.iter().map(|id| id.array)))
+}
+
 impl Cluster {
     /// Returns the number of replaced members. Running it again continues an interrupted upgrade.
     pub fn upgrade(&self, build: &Build, options: &UpgradeOptions, progress: Progress) -> Result<usize> {
@@ -73,12 +81,8 @@ impl Cluster {
                         || (!may_vacate && options.margin.is_some())
                 })
         });
-        // No member can join a lost array, and a migration of the other arrays may need the new build. Its enclaves
-        // never become empty, so their other arrays keep the old build too.
-        let lost_members =
-            status.iter_members().filter(|member| status.arrays[member.array].state == ArrayState::Lost);
-        let lost_slots = layout.expand_to_enclaves(lost_members.map(SlotStatus::get_id));
-        let lost_arrays = Vec::from_iter(BTreeSet::from_iter(lost_slots.iter().map(|id| id.array)));
+        // A migration of the other arrays may need the new build.
+        let lost_arrays = list_unupgradable_arrays(&layout, &status);
         let slots: Vec<_> =
             outdated.map(|(id, _)| id).filter(|id| !lost_arrays.contains(&id.array)).collect();
         for member in status.iter_members().filter(|member| slots.contains(&member.get_id())) {
