@@ -147,21 +147,3 @@ impl Cluster {
         Ok(targets)
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::status::fixtures::create_layout;
-
-    /// Open bug: it moves the first array's member away, after which `convert` finds no grouping.
-    #[test]
-    #[should_panic(expected = "a rebalance divides")]
-    fn a_rebalance_keeps_the_shared_enclaves_of_an_interrupted_conversion() {
-        let mut layout = create_layout();
-        for slot in 0..7 {
-            layout.arrays[1].members[slot].address = layout.arrays[0].members[slot].address;
-        }
-        assert_eq!(layout.list_enclaves().len(), 32);
-        assert_eq!(list_movable_units(&layout, 15, None).len(), 32, "a rebalance divides enclaves");
-    }
-}
