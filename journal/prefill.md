@@ -14,7 +14,7 @@ And a `Join` for a member that was only partitioned destroyed a good shard: thre
 The third option turns the candidate into a voter that lags, which the protocol already had. Two further rules make that exact: the level does not count the member that the record removes,
 and that member stays until the record would survive three crashes. The simulator therefore counts a swapped slot as up throughout, and its durability check still assumes three further losses after every step.
 
-That also made two planned rules unnecessary. A standby needs no margin, and the next one need not wait for a refill, because there is none. One swap per record remains, so that a machine that dies with three candidates costs one member.
+That also made two planned rules unnecessary. A standby needs no margin, and the next one need not wait for a refill, because there is none. One swap per record remained at first, and [stalled the writer after a zone's reboot](bugs/zone-reboot-sealed-once-per-slot.md).
 
 Copying from the incumbent could have been left out, since decoding works for both kinds. It moves a tenth of the bytes, and a successor follows the log from one source instead of eight.
 

@@ -11,4 +11,4 @@ With the default timeouts the first voter's probe takes 40 ms, so this needs a s
 
 **Test.** `a_standby_that_is_below_one_voters_hold_catches_up_between_seals`.
 
-**Left as it is.** A voter that has not yet found the incumbent silent also seals for a promise without listing the standby. That ends after `vacancy_timeout`, and took 6 seals in the test.
+A voter that had not yet found the incumbent silent also sealed for a promise without listing the standby, 6 times in the test, which lost its bound for that. Such a voter now lets the others go first (`a_voter_that_refuses_a_standby_does_not_void_its_promise`), and the test allows 2 seals again.

@@ -155,7 +155,7 @@ pub struct Record {
     pub min_release: Release,
     #[serde(default)]
     pub lifecycle: Lifecycle,
-    /// The slot that this record gives to a candidate.
+    /// The first slot that this record gives to a candidate. See [`Self::may_swap_slot`].
     #[serde(default)]
     pub swapped_slot: Option<Slot>,
     /// It is encoded after the rest of the message.
@@ -202,6 +202,13 @@ impl Record {
     /// Returns whether a majority seal proposed this record, so that it may have fewer than a read quorum of voters.
     pub fn is_from_majority_seal(&self) -> bool {
         self.majority_segment == self.segment && self.segment > Segment(0)
+    }
+
+    /// Returns whether this record may give `slot` to a candidate. Beside `swapped_slot`, the encoding does not tell a
+    /// further candidate from a joiner.
+    pub fn may_swap_slot(&self, slot: Slot) -> bool {
+        let Occupancy { member, join_segment, .. } = self.slots[slot.index()];
+        self.swapped_slot.is_some() && member.is_some() && join_segment == self.segment
     }
 
     /// Begins a new occupancy of `slot` in this segment. Without `member` the slot is vacant.

@@ -417,15 +417,17 @@ impl ArrayOracle {
         self.views.iter().filter(is_successor).filter(is_suspect).map(|view| view.slot).collect()
     }
 
-    /// Checks that the candidate that `record` swaps in has promised, and has kept its promise.
-    pub(super) fn check_swap(&self, record: &Record) {
-        let Some(slot) = record.swapped_slot else { return };
+    /// Returns whether `record` gives `slot` to a candidate that has promised, and has kept its promise. That of
+    /// `swapped_slot` must have.
+    pub(super) fn check_swap(&self, record: &Record, slot: Slot) -> bool {
         let view = self.views.iter().find(|view| record.find_slot(view.key) == Some(slot));
+        let has_promised = view.and_then(MemberView::get_prefill_stage) == Some(PrefillStage::Promised);
         assert!(
-            view.and_then(MemberView::get_prefill_stage) == Some(PrefillStage::Promised),
+            has_promised || record.swapped_slot != Some(slot),
             "durability: {record:?} swaps in {:?}, which has not promised",
             view.map(|view| &view.status)
         );
+        has_promised && record.may_swap_slot(slot)
     }
 
     /// Only a `Join`, or the member's own leave, may end the occupancy of a live member without a swap.
@@ -510,7 +512,8 @@ impl ArrayOracle {
     /// swap, it keeps its table until its refill ends. No report from before that record exceeds `join_start`.
     pub(super) fn find_erasure_version(&self, view: &MemberView) -> Version {
         let occupancy = self.get_record().slots[view.slot.index()];
-        let is_swap = self.records[occupancy.join_segment.0 as usize].swapped_slot == Some(view.slot);
+        let is_swap = self.records[occupancy.join_segment.0 as usize].may_swap_slot(view.slot)
+            && view.get_prefill_stage() == Some(PrefillStage::Promised);
         let candidate_version =
             (view.status.role == Role::Prefilling && !is_swap).then(|| view.get_applied());
         let version =

@@ -274,11 +274,10 @@ impl ArrayOracle {
                 self.contest_slot(*slot);
             }
             Body::Accept { record, .. } if message.segment == self.get_record().segment => {
-                self.check_swap(record);
-                for slot in
-                    (0..record.slots.len() as u8).map(Slot).filter(|&slot| record.swapped_slot != Some(slot))
-                {
-                    if record.slots[slot.index()] != self.get_record().slots[slot.index()] {
+                for slot in (0..record.slots.len() as u8).map(Slot) {
+                    if record.slots[slot.index()] != self.get_record().slots[slot.index()]
+                        && !self.check_swap(record, slot)
+                    {
                         self.check_removal(sender, slot);
                         self.contest_slot(slot);
                     }

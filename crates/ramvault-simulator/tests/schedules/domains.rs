@@ -178,6 +178,14 @@ fn filled_successors_share_the_capacity_of_their_domain() {
 }
 
 #[test]
+fn the_standbys_of_one_record_share_the_capacity_of_their_domain() {
+    let mut script = start_script();
+    let nodes = [0, 3, 6].map(|slot| replace_member(&mut script, slot, 4, Some(PrefillKind::Standby)));
+    script.run_for(SETTLING_TIME);
+    assert_eq!(count_voters(&script, nodes), 2);
+}
+
+#[test]
 fn a_majority_seal_lists_only_the_joiners_that_their_domain_has_capacity_for() {
     let mut script = start_script();
     let slots = [0, 3, 6, 9];

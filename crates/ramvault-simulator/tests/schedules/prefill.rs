@@ -327,6 +327,10 @@ fn a_partition_that_standbys_healed_and_three_crashes_lose_nothing() {
         let (writer, initial_members) = (script.writer, script.initial_members.clone());
         script.isolate(&initial_members[..3]);
         let standbys = [0, 1, 2].map(|slot| script.add_candidate(slot, Standby));
+        let late_offers = script.hold_messages(move |envelope| {
+            standbys[swap_count..].contains(&envelope.from)
+                && matches!(envelope.message.body, Body::Prefill(request) if request.stage >= PrefillStage::Ready)
+        });
         script.write(writer, SECTOR, V2);
         script.wait_until("a record has swapped enough slots", |cluster| {
             assert!(cluster.get_down_slots(0).is_empty());
@@ -334,6 +338,7 @@ fn a_partition_that_standbys_healed_and_three_crashes_lose_nothing() {
             standbys.iter().filter(|standby| record.find_slot(standby.get_key()).is_some()).count()
                 == swap_count
         });
+        script.release(late_offers);
         assert!(script.sum_counter(|counters| counters.shared_refill_ranges) > 0);
         script.kill_last_slots();
         script.heal();

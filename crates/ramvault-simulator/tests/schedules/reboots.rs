@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ramvault_codec::Geometry;
+use ramvault_protocol::message::Body;
 use ramvault_protocol::{PrefillKind, PrefillStage, Role};
 use ramvault_simulator::{Cluster, Corruption, FIRST_RELEASE, MessageKind, NodeId, ReadValue};
 
@@ -34,13 +35,87 @@ fn count_seals_of_zone(replace_member: ReplaceMember) -> u64 {
     seal_count
 }
 
-/// Open bug: a seal swaps one candidate in, and each seal stalls the writer.
+/// Each seal stalls the writer.
 #[test]
-#[should_panic(expected = "consecutive seals")]
 fn the_candidates_of_a_rebooted_zone_share_their_seals() {
     assert_eq!(count_seals_of_zone(restart_member), 1, "joiners share one seal");
-    let seal_count = count_seals_of_zone(reboot_member);
-    assert!(seal_count <= 2, "the reboot caused {seal_count} consecutive seals");
+    assert_eq!(count_seals_of_zone(reboot_member), 1, "candidates share one seal");
+}
+
+/// Returns the number of seals, and the time until slot 0 votes, if the fill of slot 1 takes `delay` longer.
+fn measure_staggered_reboots(delay: Duration) -> (u64, Duration) {
+    let mut script = Script::start();
+    let segment = script.get_record(0).segment;
+    let [first, second] = [0, 1].map(|slot| reboot_member(&mut script, slot));
+    let rule = script.hold_messages(move |envelope| {
+        envelope.to == second && envelope.get_kind() == MessageKind::RefillReply
+    });
+    script.wait_until("the first candidate is ready", |cluster| {
+        cluster.get_prefill_status(first).is_some_and(|status| status.stage >= PrefillStage::Ready)
+    });
+    let ready_time = script.get_time();
+    _ = script.run_until(delay, |cluster| cluster.get_status(first).role == Role::Voter);
+    script.release(rule);
+    script.wait_until_role(first, Role::Voter);
+    let swap_delay = script.get_time() - ready_time;
+    script.wait_until_role(second, Role::Voter);
+    (script.get_record(0).segment.0 - segment.0, swap_delay)
+}
+
+#[test]
+fn a_ready_candidate_waits_briefly_for_one_that_is_still_filling() {
+    assert_eq!(measure_staggered_reboots(Duration::from_millis(400)).0, 1);
+    let (seal_count, swap_delay) = measure_staggered_reboots(SETTLING_TIME);
+    assert!(seal_count == 2 && swap_delay < Duration::from_secs(1), "{seal_count} seals, {swap_delay:?}");
+}
+
+/// If the incumbents exited, the old segment would have 7 voters, and no live member would know the next.
+#[test]
+fn each_incumbent_stays_until_a_record_with_three_swaps_would_survive_three_crashes() {
+    let mut script = Script::start();
+    let (members, segment) = (script.initial_members.clone(), script.get_record(0).segment);
+    let (incumbents, informed) = (members[..3].to_vec(), members[3..6].to_vec());
+    let outage = script.isolate(&incumbents);
+    let receivers = members[..6].to_vec();
+    let lost_records = script.drop_messages(move |envelope| {
+        matches!(&envelope.message.body, Body::Record(record) if record.segment > segment)
+            && !receivers.contains(&envelope.to)
+    });
+    let standbys = [0, 1, 2].map(|slot| script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Standby));
+    script.wait_until("the swaps are decided", |cluster| cluster.get_record(0).segment > segment);
+    assert!(standbys.iter().all(|standby| script.get_record(0).find_slot(standby.get_key()).is_some()));
+    script.remove_rule(outage);
+    script.wait_until("the incumbents have the record", |cluster| {
+        incumbents.iter().all(|&node| cluster.get_member(node).get_newest_record().segment > segment)
+    });
+    informed.into_iter().for_each(|member| script.kill(member));
+    assert!(incumbents.iter().all(|&incumbent| script.is_alive(incumbent)));
+    script.remove_rule(lost_records);
+    for (slot, standby) in standbys.into_iter().enumerate() {
+        script.wait_until_role(standby, Role::Voter);
+        script.set_route(0, slot, standby);
+    }
+    script.resume_service(ReadValue::Written(V1));
+}
+
+/// A member of release 0.4.0 waits with its exit only if `swapped_slot` names it.
+#[test]
+fn each_incumbent_of_another_release_is_swapped_by_its_own_record() {
+    let mut script = Script::start();
+    let incumbents = [0, 1].map(|slot| {
+        let initial_member = script.initial_members[slot];
+        script.kill(initial_member);
+        let member = script.start_clone(0, slot, FIRST_RELEASE + 1);
+        script.set_route(0, slot, member);
+        script.wait_until_role(member, Role::Voter);
+        member
+    });
+    let segment = script.get_record(0).segment;
+    script.isolate(&incumbents);
+    for standby in [0, 1].map(|slot| script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Standby)) {
+        script.wait_until_role(standby, Role::Voter);
+    }
+    assert_eq!(script.get_record(0).segment.0 - segment.0, 2);
 }
 
 /// Writes each sector once while the fill of slot 0 makes no progress. Returns how many writes commit.

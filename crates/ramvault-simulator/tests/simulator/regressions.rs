@@ -457,10 +457,12 @@ fn a_standby_that_is_below_one_voters_hold_catches_up_between_seals() {
     });
     cluster.write(writer, 0, 2);
     cluster.run_for(Duration::from_millis(30));
+    let segment = cluster.get_record(0).segment;
     cluster.heal();
     let is_voter =
         cluster.run_until(Duration::from_secs(2), |cluster| cluster.get_status(standby).role == Role::Voter);
     assert!(is_voter, "the standby does not vote in segment {}", cluster.get_record(0).segment);
+    assert!(cluster.get_record(0).segment <= segment.next().next(), "{:?}", cluster.get_record(0));
 }
 
 #[test]

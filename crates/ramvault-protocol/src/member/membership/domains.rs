@@ -70,15 +70,6 @@ impl Member {
         has_capacity
     }
 
-    /// A swap is the first change of `record`, so its candidate has been checked against the current record.
-    pub(in crate::member) fn set_swapped_domain(&self, record: &mut Record) {
-        for candidate in self.membership.candidates.iter() {
-            if let Some(slot) = record.find_slot(candidate.identity.key) {
-                record.domains.set_domain(slot, candidate.domain);
-            }
-        }
-    }
-
     /// Copies the domains of the promises to the next `record`, whose slots and format must
     /// be final. The limit does not apply to a promise: its member is there already, as after a merge of two domains.
     pub(in crate::member) fn update_domains(&self, record: &mut Record, probe: &ProbeResult) {

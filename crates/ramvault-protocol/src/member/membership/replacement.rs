@@ -22,7 +22,7 @@ impl Member {
     /// Installs a decided record from `sender`, unless it swaps this voter out and too few members know that.
     pub(in crate::member) fn handle_record(&mut self, sender: NodeKey, record: Arc<Record>) {
         let is_replaced =
-            self.is_voter() && record.can_follow(&self.record) && record.swapped_slot == Some(self.slot);
+            self.is_voter() && record.can_follow(&self.record) && record.may_swap_slot(self.slot);
         if !is_replaced {
             return self.learn_record(record);
         }

@@ -49,6 +49,9 @@ pub(super) struct Reasons {
     pub exited_slots: SlotSet,
     /// The slots of silent members that have a ready candidate.
     pub swap_slots: SlotSet,
+    /// Such slots that wait for a further candidate, and when the first candidate of this segment was ready.
+    pub deferred_swap_slots: SlotSet,
+    pub first_ready_time: Option<Timestamp>,
     pub has_promised_candidate: bool,
     /// When a candidate that this member has refused first reported a promise in this segment.
     pub refused_promise_time: Option<Timestamp>,
@@ -94,6 +97,7 @@ impl Reasons {
         self.recovery = None;
         self.filled_candidates.clear();
         (self.swap_slots, self.has_promised_candidate, self.refused_promise_time) = Default::default();
+        (self.deferred_swap_slots, self.first_ready_time) = Default::default();
         self.min_release.take_if(|release| *release <= record.min_release);
         self.joins.retain(|slot, join| {
             join.replaces == record.slots[slot.index()].join_segment
@@ -308,10 +312,8 @@ impl Member {
         self.apply_lifecycle_request(&mut record);
         // Only one record follows this segment, so two members cannot both leave on the same promises.
         let may_leave = self.check_leave(undamaged_promises);
-        let swapped_slot = self.swap_one_slot(&mut record, probe, may_leave);
-        record.swapped_slot = swapped_slot;
-        self.set_swapped_domain(&mut record);
-        for index in (0..record.slots.len()).filter(|&index| swapped_slot != Some(Slot(index as u8))) {
+        let swapped_slots = self.swap_candidates(&mut record, probe, may_leave);
+        for index in (0..record.slots.len()).filter(|&index| !swapped_slots.contains(Slot(index as u8))) {
             let (slot, is_vacant) = (Slot(index as u8), record.slots[index].member.is_none());
             let Some(proof) = RemovalProof::find(self.geometry, probe.voters, probe.answered, slot) else {
                 continue;
@@ -332,7 +334,7 @@ impl Member {
             }
         }
         let is_checked = self.get_checked_slots().is_some();
-        if may_leave && is_checked && self.may_vacate_slot() && swapped_slot != Some(self.slot) {
+        if may_leave && is_checked && self.may_vacate_slot() && !swapped_slots.contains(self.slot) {
             self.counters.leaves += 1;
             record.replace_member(self.slot, None);
         }
