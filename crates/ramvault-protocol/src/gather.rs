@@ -226,6 +226,12 @@ impl Gather {
         (self.has_quorum() && has_intersection).then_some(newest)
     }
 
+    /// Returns whether a peer that has applied `position` has proven the sector at `index` lost. It has then seen the
+    /// now silent slots answer without their shards.
+    pub fn has_earlier_loss_proof(&self, index: usize) -> bool {
+        self.replies.iter().any(|(_, shards)| shards.is_lost(index))
+    }
+
     pub fn resolve(&self, code: &mut ErasureCode, index: usize) -> Resolution {
         let Some(version) = self.find_newest_version(index) else { return Resolution::Unknown };
         self.decode(code, index, version)

@@ -165,9 +165,8 @@ fn measure_reboot_of_recovered_home(has_lost_sectors: bool) -> Duration {
     script.get_time() - start_time
 }
 
-/// Open bug: a candidate proves every loss again, and each gather waits for the dead member.
+/// A candidate proves every loss again, and no gather may wait for the dead member.
 #[test]
-#[should_panic(expected = "lost sectors delay the swap")]
 fn lost_sectors_do_not_slow_the_healing_of_a_reboot() {
     let [intact_time, lost_time] = [false, true].map(measure_reboot_of_recovered_home);
     assert!(

@@ -38,6 +38,16 @@ pub(super) enum Purpose {
     Scrub,
 }
 
+/// The slots whose answers a gather lacks. It decides only when to stop waiting.
+#[derive(Clone, Copy)]
+pub(super) enum AwaitedSlots {
+    /// All have responded, or the gather has timed out.
+    None,
+    /// Each has been silent for `vacancy_timeout`, so a sector that is proven lost does not wait for them.
+    Silent,
+    Responsive,
+}
+
 pub(super) struct GatherTask {
     pub gather: Gather,
     pub purpose: Purpose,
@@ -73,8 +83,13 @@ impl GatherTask {
         }
     }
 
-    /// Returns `None` if the sector needs more answers, unless `is_final` tells that none are expected.
-    pub fn resolve_sector(&self, code: &mut ErasureCode, index: usize, is_final: bool) -> Option<Resolution> {
+    /// Returns `None` if the sector needs more answers, and waits for one of the `awaited` slots.
+    pub fn resolve_sector(
+        &self,
+        code: &mut ErasureCode,
+        index: usize,
+        awaited: AwaitedSlots,
+    ) -> Option<Resolution> {
         let position = self.gather.request.position;
         let resolution = match self.gather.find_newest_version(index) {
             None => Resolution::Unknown,
@@ -87,6 +102,11 @@ impl GatherTask {
         let needs_more_shards = match resolution {
             Resolution::Undecodable(version) => version <= position,
             _ => !resolution.is_complete(),
+        };
+        let is_final = match awaited {
+            AwaitedSlots::None => true,
+            AwaitedSlots::Silent => self.gather.has_earlier_loss_proof(index),
+            AwaitedSlots::Responsive => false,
         };
         (is_final || !needs_more_shards).then_some(resolution)
     }
@@ -291,6 +311,15 @@ impl Member {
             || task.attempt_count >= FINAL_ATTEMPT
     }
 
+    fn classify_awaited_slots(&self, task: &GatherTask) -> AwaitedSlots {
+        let awaited = self.record.get_occupied_slots().difference(task.gather.get_responding_slots());
+        match () {
+            () if self.expects_no_answer(task) => AwaitedSlots::None,
+            () if awaited.iter().all(|slot| self.guess_is_silent(slot)) => AwaitedSlots::Silent,
+            () => AwaitedSlots::Responsive,
+        }
+    }
+
     /// Keeps `task`, which has a decode only while its answers may suffice or no more are expected.
     fn advance_gather(&mut self, mut task: GatherTask) {
         let is_ready =
@@ -315,7 +344,7 @@ impl Member {
     pub(super) fn continue_decode(&mut self, task_index: usize) {
         let mut task = self.recovery.gathers.swap_remove(task_index);
         let Some(mut decode) = task.decode.take() else { return self.recovery.gathers.push(task) };
-        let (is_final, sector_count) = (self.expects_no_answer(&task), task.gather.request.sectors.len());
+        let (awaited, sector_count) = (self.classify_awaited_slots(&task), task.gather.request.sectors.len());
         // A repair must store what one set of answers shows, and is rare.
         let step_length = if task.purpose == Purpose::Repair {
             sector_count
@@ -328,12 +357,12 @@ impl Member {
         decode.next_index = indexes.end;
         let result = match task.purpose {
             Purpose::Refill { .. } => {
-                self.decode_refill_sectors(&task, indexes, is_final, &mut decode.refill_replies)
+                self.decode_refill_sectors(&task, indexes, awaited, &mut decode.refill_replies)
             }
             Purpose::Scrub => self.scrub_sectors(&task, indexes, &mut decode.scrub_faults),
             Purpose::Repair => {
                 let resolutions: Option<Vec<_>> = indexes
-                    .map(|index| task.resolve_sector(&mut self.recovery.code, index, is_final))
+                    .map(|index| task.resolve_sector(&mut self.recovery.code, index, awaited))
                     .collect();
                 resolutions.map(|resolutions| self.finish_repair(&task.gather, &resolutions))
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ramvault_codec::{Geometry, SecretBytes};
 
-use super::fetch::{GatherTask, Purpose};
+use super::fetch::{AwaitedSlots, GatherTask, Purpose};
 use crate::gather::{Resolution, encode_resolution};
 use crate::member::Member;
 use crate::member::membership::Targets;
@@ -139,7 +139,7 @@ impl Member {
         &mut self,
         task: &GatherTask,
         mut indexes: Range<usize>,
-        is_final: bool,
+        awaited: AwaitedSlots,
         replies: &mut [RefillReply],
     ) -> Option<()> {
         let has_candidates = replies.iter().any(|reply| reply.candidate_key.is_some());
@@ -161,7 +161,7 @@ impl Member {
                 continue;
             }
             task.gather.prefetch_shards(index + 1);
-            let resolution = match task.resolve_sector(&mut self.recovery.code, index, is_final)? {
+            let resolution = match task.resolve_sector(&mut self.recovery.code, index, awaited)? {
                 // A joiner gets such a version from the writer. A candidate repairs it if this fails too.
                 Resolution::Undecodable(version) if has_candidates && version > position => {
                     task.gather.decode(&mut self.recovery.code, index, version)

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::fetch::{GatherTask, Purpose};
+use super::fetch::{AwaitedSlots, GatherTask, Purpose};
 use crate::backoff::is_due;
 use crate::gather::Gather;
 use crate::member::Member;
@@ -102,7 +102,7 @@ impl Member {
         faults: &mut ScrubFaults,
     ) -> Option<()> {
         for index in indexes {
-            let resolution = task.resolve_sector(&mut self.recovery.code, index, true)?;
+            let resolution = task.resolve_sector(&mut self.recovery.code, index, AwaitedSlots::None)?;
             for slot in task.gather.find_faulty_slots(&self.recovery.code, index, &resolution).iter() {
                 faults.entry(slot).or_default().push(task.gather.request.sectors[index]);
             }
