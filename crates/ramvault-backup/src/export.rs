@@ -72,7 +72,7 @@ pub fn export_backup(
     catalog.import_source = volume.get_import_source();
     delete_abandoned_directories(&catalog.directory, volume.epoch())?;
     let chain = load_continuable_chain(&mut catalog, options).ok().filter(|_| !is_full);
-    Export::start_next(block_on(volume.snapshot())?, key, &mut catalog, chain.as_ref(), options)?
+    Export::start_next(block_on(volume.snapshot_for_backup())?, key, &mut catalog, chain.as_ref(), options)?
         .write_backup(|sector_count| {
             report_progress(sector_count);
             Ok(())

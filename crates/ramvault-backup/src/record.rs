@@ -42,7 +42,7 @@ pub enum Content<'a> {
     Lost,
     /// It was overwritten during the snapshot, and its old value could not be read. An earlier backup may have one.
     Missing,
-    /// `wait_erased` wiped its value during the snapshot. It hides every earlier copy.
+    /// `wait_erased` wiped its value during a snapshot of release 0.4.0. It hides every earlier copy.
     Erased,
 }
 

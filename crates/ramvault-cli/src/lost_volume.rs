@@ -146,6 +146,10 @@ pub fn check_replaceable_volume(directory: &ClusterDirectory, key: ManifestVerif
         Err(_) if !directory.get_layout_path().exists() && !directory.get_credential_path().exists() => {
             return Ok(false);
         }
+        Err(error) if !directory.get_layout_path().exists() => bail!(
+            "{error:#}. It has a credential without a layout, as after an interrupted `create`. If that volume has \
+             never served, erase it with `ramvault down --force`"
+        ),
         result => result?,
     };
     let observation = Observation::collect(&cluster);

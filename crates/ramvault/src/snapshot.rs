@@ -74,7 +74,13 @@ impl Volume {
         self.start_snapshot(SnapshotCommand::Start).await
     }
 
-    /// Like [`snapshot`](Self::snapshot), but neither it nor its scan waits for a home that is reported unavailable.
+    /// Like [`snapshot`](Self::snapshot), but `wait_erased` leaves the old values that it keeps, so no item is
+    /// [`Erased`](volume::ScanValue::Erased).
+    pub async fn snapshot_for_backup(&self) -> Result<Snapshot, Error> {
+        self.start_snapshot(SnapshotCommand::StartBackup).await
+    }
+
+    /// Like [`snapshot_for_backup`](Self::snapshot_for_backup), but neither it nor its scan waits for a home that is reported unavailable.
     ///
     /// That home's sectors can be [`Missing`](volume::ScanValue::Missing) although their versions stay below this
     /// snapshot's. So pass them to the next [`scan_changes`](Snapshot::scan_changes): `list_changed_sectors` omits them.

@@ -88,6 +88,17 @@ fn an_erasure_hides_earlier_copies_from_a_missing_sector() {
     assert_eq!(store.read_state().unwrap(), create_state(&[MISSING]));
 }
 
+/// Open: the record is the same as for a deleted key (`journal/bugs/erasure-removed-a-live-sector-from-the-backups.md`).
+#[test]
+#[should_panic(expected = "the overwritten sector has no value")]
+fn an_overwritten_sector_that_release_4_recorded_as_erased_has_its_earlier_copy() {
+    let store = Store::new();
+    store.write_backup(Position::NewChain, 10, &[create_write(1, 1)]);
+    add_increment(&store, 20, &[Record { content: Content::Erased, ..MISSING }]);
+    let expected = create_state(&[create_write(1, 1)]);
+    assert!(store.read_state().unwrap() == expected, "the overwritten sector has no value");
+}
+
 #[test]
 fn a_damaged_or_missing_earlier_backup_fails_the_read() {
     let damages: [fn(&Store); 4] = [

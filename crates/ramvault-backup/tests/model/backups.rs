@@ -114,8 +114,8 @@ impl Run {
                     snapshot.histories[index]
                 ),
                 ScanValue::Erased => assert!(
-                    self.histories[index].confirmed.version >= snapshot.version,
-                    "scan: sector {sector} is erased without a later write"
+                    !snapshot.is_partial && self.histories[index].confirmed.version >= snapshot.version,
+                    "scan: sector {sector} is erased in a backup, or without a later write"
                 ),
                 ScanValue::Missing => {}
             }
@@ -157,7 +157,6 @@ impl Run {
         let name = backup.manifest.get_name();
         self.trace(format_args!("  published {name}"));
         self.coverage.add("value beneath an open write", scan.committed_items.len() as u64);
-        self.coverage.add("erased item", backup.manifest.counts.erased_count);
         self.coverage.add("backup beside a full backup", self.open_full.is_some().into());
 
         let recipient_index = self.recipients.len() - 1;

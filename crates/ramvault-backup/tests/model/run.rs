@@ -41,7 +41,6 @@ const RARE_PATHS: &[&str] = &[
     "earlier copy of a lost sector",
     "earlier copy of a missing sector",
     "earlier tombstone",
-    "erased item",
     "given-up sector",
     "migration",
     "new recipient",

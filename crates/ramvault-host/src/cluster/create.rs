@@ -423,7 +423,11 @@ impl HostSet {
         self.selection.lock().file = None;
         remove_path(&self.directory.get_volume_path())?;
         credential.save(self.directory.get_credential_path())?;
-        save_layout(self, &layout)?;
+        // No member has its assignment yet, and a credential without a layout would block the next attempt.
+        if let Err(error) = save_layout(self, &layout) {
+            remove_path(&self.directory.get_layout_path())?;
+            return remove_path(&self.directory.get_credential_path()).and(Err(error));
+        }
         Ok(Arc::new(layout))
     }
 

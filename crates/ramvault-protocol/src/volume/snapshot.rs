@@ -29,7 +29,9 @@ pub type SnapshotId = u64;
 pub enum SnapshotCommand {
     /// Completes with `Outcome::Snapshot` once every earlier write has committed and the ownership is confirmed.
     Start,
-    /// Like `Start`, but a home that is reported unavailable delays nothing, and its sectors can be `Missing`. Their
+    /// Like `Start`, but an erasure leaves its values. A backup without one would lose a sector that was only overwritten.
+    StartBackup,
+    /// Like `StartBackup`, but a home that is reported unavailable delays nothing, and its sectors can be `Missing`. Their
     /// versions may be below the snapshot's, so the caller must pass them to its next `SelectChanges`.
     /// A sector with an open write can have a second item, with its last committed value.
     StartPartial,
@@ -106,6 +108,7 @@ pub(super) struct Snapshot<C> {
     pub id: SnapshotId,
     pub phase: Phase,
     pub is_partial: bool,
+    is_backup: bool,
     pub version: VolumeVersion,
     pub pending: LocationSet,
     /// The values that the caller has yet to get.
@@ -162,9 +165,10 @@ impl<C> Snapshots<C> {
         call_deadlines.chain(load_deadline).chain((!self.is_wiped()).then_some(now)).min()
     }
 
-    /// Wipes each kept body of `sector` that is older than `version`.
+    /// Wipes each kept body of `sector` that is older than `version`, except a backup's.
     pub fn erase_values(&mut self, sector: u32, version: VolumeVersion) {
-        for item in self.open.iter_mut().flat_map(|snapshot| &mut snapshot.items) {
+        let snapshots = self.open.iter_mut().filter(|snapshot| !snapshot.is_backup || snapshot.has_ended());
+        for item in snapshots.flat_map(|snapshot| &mut snapshot.items) {
             if item.sector == u64::from(sector)
                 && let ScanValue::Stored(value) = &item.value
                 && value.version < version
@@ -179,8 +183,9 @@ impl<C> Snapshots<C> {
 impl<C> VolumeState<C> {
     pub(super) fn run_snapshot_command(&mut self, id: SnapshotId, command: SnapshotCommand, context: C) {
         let result = match command {
-            SnapshotCommand::Start => self.add_snapshot(id, false).map(Some),
-            SnapshotCommand::StartPartial => self.add_snapshot(id, true).map(Some),
+            SnapshotCommand::Start | SnapshotCommand::StartBackup | SnapshotCommand::StartPartial => {
+                self.add_snapshot(id, &command).map(Some)
+            }
             SnapshotCommand::ReadBatch => self.find_idle_snapshot(id).map(Some),
             SnapshotCommand::SelectChanges { since, extra_sectors } => {
                 let index = self.find_idle_snapshot(id);
@@ -204,7 +209,7 @@ impl<C> VolumeState<C> {
         self.continue_snapshots();
     }
 
-    fn add_snapshot(&mut self, id: SnapshotId, is_partial: bool) -> Result<usize, VolumeError> {
+    fn add_snapshot(&mut self, id: SnapshotId, command: &SnapshotCommand) -> Result<usize, VolumeError> {
         if let VolumeStatus::Failed(error) = &self.status {
             return Err(error.clone());
         }
@@ -218,7 +223,8 @@ impl<C> VolumeState<C> {
         snapshots.push(Snapshot {
             id,
             phase: Phase::Attaching,
-            is_partial,
+            is_partial: matches!(command, SnapshotCommand::StartPartial),
+            is_backup: !matches!(command, SnapshotCommand::Start),
             version: VolumeVersion::UNWRITTEN,
             pending: LocationSet::new_full(&self.layout),
             items: VecDeque::new(),

@@ -297,6 +297,22 @@ fn an_erasure_wipes_the_value_that_a_snapshot_keeps() {
 }
 
 #[test]
+fn a_backup_keeps_a_sector_that_is_overwritten_and_erased_during_its_scan() {
+    for command in [SnapshotCommand::StartBackup, SnapshotCommand::StartPartial] {
+        let mut simulation = create_simulation(WriteRouting::Automatic);
+        let signer = simulation.attach_signer();
+        simulation.commit_writes(signer, [1]);
+        let expected = simulation.get_current_items();
+        simulation.run_operation(signer, Operation::Snapshot(0, command.into())).unwrap();
+        simulation.commit_writes(signer, [1]);
+        let erasure =
+            Operation::WaitErased { sector: 1, version: simulation.checker.get_current_value(1).version };
+        assert_eq!(simulation.run_operation(signer, erasure), Ok(Outcome::Erased));
+        assert_eq!(simulation.finish_scan(signer, 0), expected);
+    }
+}
+
+#[test]
 fn a_released_or_fenced_snapshot_drops_its_values() {
     for is_fenced in [false, true] {
         let mut simulation = create_simulation(WriteRouting::Automatic);

@@ -139,6 +139,21 @@ fn a_paused_volume_and_an_intact_home_do_not_pass_for_lost() {
 }
 
 #[test]
+fn a_credential_without_a_layout_names_the_interrupted_create() {
+    let cluster = TestCluster::start_with(&SHAPE);
+    let (_store, key_path) = back_up_volume(&cluster);
+    let deployment = TestDeployment::start(&["a", "b", "c", "d", "e"], "");
+    let directory = deployment.directory.path();
+    std::fs::copy(cluster.directory().join("credential"), directory.join("credential")).unwrap();
+    let run_down = |arguments: &[&str]| {
+        crate::support::create_command("down", directory).arg("--yes").args(arguments).output().unwrap()
+    };
+    assert_refusal(run_down(&["--lost", &key_path]), "erase it with `ramvault down --force`");
+    assert_success(run_down(&["--force"]));
+    assert_success(run_down(&["--lost", &key_path]));
+}
+
+#[test]
 fn a_volume_that_recover_can_repair_does_not_pass_for_lost() {
     let (cluster, mut hosts) = TestDeployment::start(&["a", "b", "c", "d", "e"], "").create_volume(&SHAPE);
     let (store, key_path) = back_up_volume(&cluster);

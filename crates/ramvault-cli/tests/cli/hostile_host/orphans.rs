@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use ramvault_harness::chaos::{Recorder, SignerProcess};
 use ramvault_harness::history::Operation;
 use ramvault_harness::proxy::Parties;
+use ramvault_protocol::MemberStatus;
 
 use super::fixture::*;
 
@@ -49,7 +50,10 @@ impl Scenario {
     fn orphan_writes(&self, holder_count: u8) {
         let Self { recorder, fixture, array } = self;
         let (signer, holders) = (self.attach_signer(), Vec::from_iter(0..holder_count));
-        fixture.wait_for_members(*array, &holders, |member| member.provisional_count == 0);
+        let statuses = fixture.wait_for_members(*array, &holders, |member| member.provisional_count == 0);
+        let count_resolved =
+            |member: &MemberStatus| member.counters.rollbacks + member.counters.roll_forwards;
+        let resolved_count = statuses.iter().map(|status| count_resolved(&status.member)).max().unwrap();
         let mut rules: Vec<_> = (0..=*array)
             .map(|array| fixture.drop_frames(array, Parties::MEMBERS, Parties::CLIENTS))
             .collect();
@@ -57,7 +61,11 @@ impl Scenario {
         let unknown_count = recorder.summarize_load().unknown_count;
         recorder.send_operations(&signer, (0..OPEN_WRITE_COUNT).map(|sector| Operation::Write { sector }));
         // A smaller count could be the release of an earlier write's line, which all members have.
-        fixture.wait_for_members(*array, &holders, |member| member.provisional_count >= 64);
+        // The members resolve them after a second, which a starved test can miss.
+        let has_orphans = |member: &MemberStatus| {
+            member.provisional_count >= 64 || count_resolved(member) >= resolved_count + 64
+        };
+        fixture.wait_for_members(*array, &holders, has_orphans);
         drop(signer);
         fixture.proxy().disconnect(*array, Parties::CLIENTS);
         fixture.proxy().remove_rules(&rules);
