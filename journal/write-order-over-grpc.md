@@ -13,20 +13,16 @@ A conditional write needs no rule, because the later write has changed the versi
 | Order only the writes of one client id | Existing clients send none, and a successor process has another |
 | Start an overtaken write if its caller still waits | My second fix. A cancellation can be stuck in the client behind a full socket, and [undid 21 of 30 discards](bugs/cancellation-was-stuck-in-the-client.md) |
 | An HTTP/2 ping before an overtaken write | Its answer would follow the cancellation, but the server's library offers none |
-| **Refuse every overtaken write, and let its retry pass** | Chosen. The retry has `may_pass_newer_tickets`, and its client takes on the duty to revoke it |
+| Refuse every overtaken write, and let its retry pass while its caller seems to wait | My third fix. A proxy can delay the retry's cancellation, so it [undid a later write](bugs/abandoned-retry-undid-a-later-write.md) unless the client revoked it |
+| **Refuse every overtaken write, and make newer writes wait for its retry** | Chosen. No write ever passes a newer ticket, so safety needs no knowledge of the caller |
 
 ## The retry
 
-The server still starts it only if its caller seems to wait. A caller that has given up has cancelled the call or closed the connection before it sent the later write. On a Unix socket those bytes are then usually in the server's buffer. So the server notes how many bytes the connection has received, and yields until it has read them. The HTTP/2 library drops a cancelled call at a yield. A connection that has hung up is refused at once.
-If a still newer write starts meanwhile, the check repeats. On a quiet connection it passes without another yield, so a hot sector alone cannot starve it. After 1,024 turns it refuses.
+The refusal has a new ticket. If the write has `retry_reservation_us`, each write of its sectors with a still newer ticket waits until the retry has started, or for that time. So retries start in the order of their tickets, and a retry that comes too late is refused again. The Python package asks for 20 ms, and for four times as long after each refusal, up to the server's limit of 1 s.
 
-A cancellation can be stuck behind a full socket, or in a proxy. So a unary write is also refused if its ticket is older than its timeout: only then can its deadline have passed. The server keeps the time of its tickets to 10 ms, for at least 82 s.
-
-## What remains the client's job
-
-A write must still be revoked by a read if it has `may_pass_newer_tickets`, or if the client uses an older ticket for the later write. The Python package revokes its own, so only a retry that another `Volume` overtakes depends on the checks above.
+A write must still be revoked by a read if the client uses an older ticket for the later write.
 
 ## Costs
 
-Of concurrent unconditional writes of one sector, those with older tickets are refused once, and take two more round trips. The package of 0.4.0 does not retry: 40% of 8 threads' writes of one sector failed. A retry that is overtaken again takes two system calls and a turn of its worker.
-The table has 16 bytes per sector, at most 64 MiB, and its pages are touched only by writes. Beyond 4,194,304 sectors, sectors share entries, which can only cause a needless check.
+Of concurrent unconditional writes of one sector, those with older tickets are refused once, and take one more round trip, for which the sector's other writes wait. If the retry never comes, they wait for the whole reservation. The package of 0.4.0 does not retry: 40% of 8 threads' writes of one sector failed.
+The table has 16 bytes per sector, at most 64 MiB, and its pages are touched only by writes. Beyond 4,194,304 sectors, sectors share entries, which can only cause a needless refusal.

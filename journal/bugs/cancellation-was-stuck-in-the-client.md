@@ -4,6 +4,6 @@ Found by a model tester, in the second fix of [late writes](timed-out-write-undi
 
 **Cause.** The server started an overtaken write once it had read all that its socket held. I had assumed that a cancellation is then among it. With a full socket, it was still in the client.
 
-**Fix.** An overtaken write is refused again by default. Only a retry that asks for it may pass, and its client must revoke it. [The design](../write-order-over-grpc.md) has the costs.
+**Fix.** An overtaken write is refused again. [The design](../write-order-over-grpc.md) has the costs.
 
 **Test.** `a_late_unconditional_write_replaces_no_write_with_a_newer_ticket`, whose late write has no cancellation at all.

@@ -4,6 +4,6 @@ Found by a model tester, in the first fix of [late writes](timed-out-write-undid
 
 **Cause.** The server refused every unconditional write after one with a newer ticket. A retry needs a round trip for its ticket, and a client that is slower than the other one loses that race every time. I had assumed that the newest ticket always wins soon, and that clients retry.
 
-**Fix.** A retry can [pass newer tickets](../write-order-over-grpc.md). The package of 0.4.0 still sees the refusal, which is retryable.
+**Fix.** Newer writes [wait for the retry](../write-order-over-grpc.md). The package of 0.4.0 still sees the refusal, which is retryable.
 
-**Tests.** `an_overtaken_write_starts_only_if_its_caller_still_waits` and `test_concurrent_unconditional_writes_of_one_sector_all_succeed`.
+**Tests.** `a_newer_write_waits_for_a_reserved_retry` and `test_concurrent_unconditional_writes_of_one_sector_all_succeed`.

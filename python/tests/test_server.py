@@ -73,6 +73,16 @@ def test_a_standby_with_only_two_files_takes_over(cluster: Cluster, volume: Volu
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="reading the server's memory needs root")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the HTTP/2 library reuses its buffers")
+def test_an_erased_key_leaves_the_buffers_of_an_open_connection(cluster: Cluster, volume: Volume) -> None:
+    key = os.urandom(32)
+    volume.write(7, key * 128)
+    volume.read(7)
+    volume.wait_erased(7, volume.discard(7))
+    assert count_copies(cluster.servers[0].pid, key) == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="reading the server's memory needs root")
 def test_an_erased_key_leaves_the_servers_memory_with_its_connection(
     cluster: Cluster, volume: Volume
 ) -> None:

@@ -10,7 +10,6 @@ use parking_lot::{Mutex, MutexGuard};
 use ramvault::{Error, Operation, Sector, Version, Volume};
 use tokio::sync::oneshot;
 
-use crate::connection::ConnectionHandle;
 use crate::messages::{parse_write, require_field, require_sector};
 use crate::open_writes::{OpenWrites, SharedWrite};
 use crate::proto::accept_request::Correction;
@@ -18,12 +17,11 @@ use crate::proto::error::Kind;
 use crate::proto::read_request::Mode;
 use crate::proto::sector_write::Condition;
 use crate::proto::{self, Ticket};
+use crate::reservations::Reservations;
 use crate::tickets::Tickets;
 use crate::write_order::{StreamId, WriteOrder};
 
 const MAX_ISSUED_TICKETS: u32 = 4096;
-/// An overtaken write is refused if both its connection and its sector stay busy for this many turns of its worker.
-const MAX_CALLER_CHECKS: usize = 1024;
 
 pub(crate) type Answer<T> = Result<T, proto::Error>;
 
@@ -36,13 +34,8 @@ pub(crate) struct Calls {
     open_writes: Mutex<OpenWrites>,
     /// Locked only while `tickets` is.
     write_order: Mutex<WriteOrder>,
-}
-
-/// Where a write comes from.
-#[derive(Clone)]
-pub(crate) struct Caller {
-    pub connection: ConnectionHandle,
-    pub stream: StreamId,
+    /// Locked only while `tickets` is.
+    reservations: Mutex<Reservations>,
 }
 
 pub(crate) struct PendingWrite {
@@ -66,6 +59,7 @@ impl Calls {
             tickets: Mutex::default(),
             open_writes: Mutex::default(),
             write_order: Mutex::default(),
+            reservations: Mutex::default(),
         }
     }
 
@@ -121,61 +115,35 @@ impl Calls {
         Ok(async move { Ok(proto::ReadResponse { sector: Some(read.await?.into()), ticket }) })
     }
 
-    /// Unless a write with a newer ticket has overtaken it, the first poll submits it.
-    ///
-    /// An overtaken one is refused, unless it has `may_pass_newer_tickets` and its caller still seems to wait. The server
-    /// drops a future that returns `Pending` once it has read its cancellation, so
-    /// this yields until it has read all that the caller sent before the newer write.
+    /// The first poll submits or refuses it, unless a retry with an older ticket has reserved one of its sectors.
     pub async fn start_write(
         &self,
         request: proto::WriteRequest,
         timeout: Option<Duration>,
-        caller: &Caller,
+        stream: StreamId,
     ) -> Answer<PendingWrite> {
-        // The newer write that is being checked, and the bytes that had been sent by then.
-        let mut check: Option<(u64, u64)> = None;
-        // The bytes that had been read at the last yield.
-        let mut cleared_bytes = None;
-        for _ in 0..MAX_CALLER_CHECKS {
-            {
-                let tickets = self.tickets.lock();
-                let Some((ticket, later_write)) = self.find_later_write(&request, caller.stream) else {
-                    return self.submit_write(tickets, &request, timeout, caller.stream);
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        loop {
+            let release = {
+                let (tickets, now) = (self.tickets.lock(), Instant::now());
+                let release = self.reservations.lock().find_older_reservation(&request, now, deadline);
+                let Some(release) = release else {
+                    let timeout = deadline.map(|deadline| deadline.saturating_duration_since(now));
+                    return self.submit_write(tickets, &request, timeout, stream);
                 };
-                // A unary call's caller gives up at its deadline, and a proxy can delay that news.
-                let is_late = |timeout| caller.stream.is_none() && tickets.get_max_age(ticket) >= timeout;
-                let progress = caller
-                    .connection
-                    .get_progress()
-                    .filter(|_| request.may_pass_newer_tickets && !timeout.is_some_and(is_late));
-                let Some(progress) = progress else { break };
-                if check.is_none_or(|(checked_write, _)| checked_write != later_write) {
-                    check = Some((later_write, progress.sent_bytes));
-                }
-                if cleared_bytes >= check.map(|(_, sent_bytes)| sent_bytes) {
-                    return self.submit_write(tickets, &request, timeout, caller.stream);
-                }
-                cleared_bytes = Some(progress.read_bytes);
-            }
-            tokio::task::yield_now().await;
+                release
+            };
+            release.await;
         }
-        let message = "unavailable: a write of the same sector with a newer ticket has started, and this one may be \
-                       late; retry with a newly issued ticket";
-        self.submit_once(self.tickets.lock(), request.ticket, |_| {
-            Err(proto::Error { is_overtaken: true, ..proto::Error::new(Kind::Unavailable, message.into()) })
-        })
     }
 
     /// A conditional write that is late conflicts, so only the unconditional ones count.
-    fn find_later_write(&self, request: &proto::WriteRequest, stream: StreamId) -> Option<(Ticket, u64)> {
-        let (ticket, order) = (request.ticket?, self.write_order.lock());
-        let writes = request
-            .writes
-            .iter()
-            .filter(|write| matches!(write.condition, Some(Condition::Unconditional(_))));
-        let numbers = writes.filter_map(|write| order.find_later_write(write.sector?, ticket, stream));
-        // Each only grows, so the sum changes with any of them.
-        Some((ticket, numbers.reduce(u64::wrapping_add)?))
+    fn is_overtaken(&self, request: &proto::WriteRequest, ticket: Ticket, stream: StreamId) -> bool {
+        let order = self.write_order.lock();
+        request.writes.iter().any(|write| {
+            matches!(write.condition, Some(Condition::Unconditional(_)))
+                && order.has_later_write(write.sector(), ticket, stream)
+        })
     }
 
     fn submit_write(
@@ -185,12 +153,26 @@ impl Calls {
         timeout: Option<Duration>,
         stream: StreamId,
     ) -> Answer<PendingWrite> {
-        self.submit_once(tickets, request.ticket, |ticket| {
+        self.submit_once(tickets, request.ticket, |ticket, tickets| {
+            self.reservations.lock().release_ticket(ticket);
             let writes = request.writes.iter().map(parse_write).collect::<Answer<Vec<_>>>()?;
+            // It would overtake the retry that it has waited for.
+            if timeout == Some(Duration::ZERO) {
+                let message = "unavailable: the timeout passed before the write started";
+                return Err(proto::Error::new(Kind::Unavailable, message.into()));
+            }
+            if self.is_overtaken(request, ticket, stream) {
+                let retry_ticket = tickets.issue_ticket();
+                self.reservations.lock().reserve_sectors(request, retry_ticket, Instant::now());
+                let message = "unavailable: a write of the same sector with a newer ticket has started, and this one \
+                               may be late; retry with retry_ticket";
+                let error = proto::Error::new(Kind::Unavailable, message.into());
+                return Err(proto::Error { is_overtaken: true, retry_ticket: Some(retry_ticket), ..error });
+            }
             let (volume, mut order) = (self.get_volume(timeout)?, self.write_order.lock());
-            writes
-                .iter()
-                .for_each(|write| order.record_write(write.sector, volume.capacity(), ticket, stream));
+            for write in &writes {
+                order.record_write(write.sector, volume.capacity(), ticket, stream);
+            }
             Ok(volume.write_batch(&writes))
         })
     }
@@ -201,7 +183,7 @@ impl Calls {
         timeout: Option<Duration>,
         stream: StreamId,
     ) -> Answer<PendingWrite> {
-        self.submit_once(self.tickets.lock(), request.ticket, move |ticket| {
+        self.submit_once(self.tickets.lock(), request.ticket, move |ticket, _| {
             let expected = require_field(request.expected_version, "expected_version")?.into();
             let sector = require_sector(request.sector)?;
             let volume = self.get_volume(timeout)?;
@@ -222,7 +204,7 @@ impl Calls {
         &self,
         mut tickets: MutexGuard<Tickets>,
         ticket: Option<Ticket>,
-        submit: impl FnOnce(Ticket) -> Answer<Operation<Version>>,
+        submit: impl FnOnce(Ticket, &mut Tickets) -> Answer<Operation<Version>>,
     ) -> Answer<PendingWrite> {
         let ticket = require_field(ticket, "ticket; take one from a read, a write or IssueTickets")?;
         tickets.use_ticket(ticket).map_err(|cause| {
@@ -230,7 +212,7 @@ impl Calls {
                 format!("outcome unknown: this attempt had no effect, but its ticket {cause}, so an earlier one may have");
             proto::Error::new(Kind::OutcomeUnknown, message)
         })?;
-        let operation = submit(ticket)?;
+        let operation = submit(ticket, &mut tickets)?;
         let operation = self.open_writes.lock().add_write(ticket, operation);
         Ok(PendingWrite { operation, next_ticket: tickets.issue_ticket() })
     }

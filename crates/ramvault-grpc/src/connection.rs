@@ -2,13 +2,11 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
-use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -18,35 +16,8 @@ const MAX_CONNECTIONS: usize = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Connection {
-    socket: Arc<Mutex<CountedSocket>>,
-    _permit: OwnedSemaphorePermit,
-}
-
-struct CountedSocket {
     stream: UnixStream,
-    read_bytes: u64,
-}
-
-/// Tells a call how much its client has sent, and so whether a cancellation of the call can still be unread.
-#[derive(Clone, Default)]
-pub(crate) struct ConnectionHandle(Weak<Mutex<CountedSocket>>);
-
-#[derive(Clone, Copy)]
-pub(crate) struct ReceiveProgress {
-    pub read_bytes: u64,
-    pub sent_bytes: u64,
-}
-
-impl ConnectionHandle {
-    /// Returns `None` once the client has closed the connection, even if its last requests are unread.
-    pub fn get_progress(&self) -> Option<ReceiveProgress> {
-        let socket = self.0.upgrade()?;
-        let CountedSocket { stream, read_bytes } = &*socket.lock();
-        let sent_bytes = read_bytes + rustix::io::ioctl_fionread(stream).ok()?;
-        let mut descriptors = [PollFd::new(stream, PollFlags::RDHUP)];
-        let is_open = rustix::event::poll(&mut descriptors, Some(&Timespec::default())) == Ok(0);
-        is_open.then_some(ReceiveProgress { read_bytes: *read_bytes, sent_bytes })
-    }
+    _permit: OwnedSemaphorePermit,
 }
 
 type AcceptedSocket = (std::os::unix::net::UnixStream, OwnedSemaphorePermit);
@@ -67,10 +38,8 @@ pub(crate) fn create_worker_queue(
     let (sender, mut receiver) = mpsc::unbounded_channel::<AcceptedSocket>();
     let permits = Arc::new(Semaphore::new((MAX_CONNECTIONS + worker_index) / worker_count));
     // `from_std` registers the socket with the runtime that polls this stream.
-    let connections = stream::poll_fn(move |context| receiver.poll_recv(context)).map(|(socket, _permit)| {
-        let socket = CountedSocket { stream: UnixStream::from_std(socket)?, read_bytes: 0 };
-        Ok(Connection { socket: Arc::new(socket.into()), _permit })
-    });
+    let connections = stream::poll_fn(move |context| receiver.poll_recv(context))
+        .map(|(socket, _permit)| Ok(Connection { stream: UnixStream::from_std(socket)?, _permit }));
     (WorkerQueue { sender, permits }, connections)
 }
 
@@ -96,44 +65,43 @@ pub(crate) async fn accept_connections(listener: UnixListener, queues: Vec<Worke
 }
 
 impl Connected for Connection {
-    type ConnectInfo = ConnectionHandle;
+    type ConnectInfo = ();
 
-    fn connect_info(&self) -> ConnectionHandle {
-        ConnectionHandle(Arc::downgrade(&self.socket))
-    }
+    fn connect_info(&self) {}
 }
 
 impl AsyncRead for Connection {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (socket, previous_length) = (&mut *self.socket.lock(), buffer.filled().len());
-        let result = Pin::new(&mut socket.stream).poll_read(context, buffer);
-        socket.read_bytes += (buffer.filled().len() - previous_length) as u64;
-        result
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
     }
 }
 
 impl AsyncWrite for Connection {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket.lock().stream).poll_write(context, bytes)
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket.lock().stream).poll_write_vectored(context, slices)
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.lock().stream.is_write_vectored()
+        self.stream.is_write_vectored()
     }
 
-    fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket.lock().stream).poll_flush(context)
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket.lock().stream).poll_shutdown(context)
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

@@ -1,22 +1,20 @@
 //! A snapshot as a stream of responses.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt, stream};
 use ramvault::{Scan, Volume};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 
 use crate::calls::Answer;
 use crate::proto;
 use crate::proto::error::Kind;
-
-/// A client that reads nothing for this long loses its snapshot, which keeps old values in memory.
-const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::scan_slots::{EVICTION_DELAY, ScanSlot};
 
 pub(crate) async fn start_scan(
     volume: Volume,
     request: proto::ScanRequest,
-    permit: OwnedSemaphorePermit,
+    slot: Arc<ScanSlot>,
 ) -> Answer<impl Stream<Item = Answer<proto::ScanResponse>> + use<>> {
     let snapshot = volume.snapshot().await?;
     let snapshot_version = Some(snapshot.version().into());
@@ -25,10 +23,7 @@ pub(crate) async fn start_scan(
         None => snapshot.scan(),
     };
     let (sender, mut receiver) = mpsc::channel(1);
-    let task = tokio::spawn(async move {
-        let _permit = permit;
-        send_batches(scan, sender).await
-    });
+    let task = tokio::spawn(send_batches(scan, sender, slot));
     let batches =
         stream::once(async { Vec::new() }).chain(stream::poll_fn(move |context| receiver.poll_recv(context)));
     // The end of the batches alone would pass for a complete scan.
@@ -40,16 +35,18 @@ pub(crate) async fn start_scan(
     Ok(batches.map(move |items| Ok(proto::ScanResponse { snapshot_version, items })).chain(failure.map(Err)))
 }
 
-async fn send_batches(mut scan: Scan, sender: mpsc::Sender<Vec<proto::ScanItem>>) -> Answer<()> {
+async fn send_batches(
+    mut scan: Scan,
+    sender: mpsc::Sender<Vec<proto::ScanItem>>,
+    slot: Arc<ScanSlot>,
+) -> Answer<()> {
     while let Some(items) = scan.next_batch().await? {
-        sender.send_timeout(items.into_iter().map(Into::into).collect(), SEND_TIMEOUT).await.map_err(
-            |_| {
-                proto::Error::new(
-                    Kind::Unavailable,
-                    format!("unavailable: the client read nothing for {SEND_TIMEOUT:?}"),
-                )
-            },
-        )?;
+        let result = slot.wait_for_client(sender.send(items.into_iter().map(Into::into).collect())).await;
+        // After a failed send, the client has gone, and nobody receives the error.
+        result.and_then(Result::ok).ok_or_else(|| {
+            let message = format!("unavailable: a new scan replaced this one, which had waited {EVICTION_DELAY:?} or more for its client");
+            proto::Error::new(Kind::Unavailable, message)
+        })?;
     }
     Ok(())
 }

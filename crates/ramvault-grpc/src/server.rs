@@ -22,9 +22,16 @@ const MAX_CALLS_PER_CONNECTION: u32 = 256;
 /// Beyond this many calls that were cancelled before the server read them, it closes their connection, and so fails
 /// its other calls. It is more than a socket's buffer holds after a stall.
 const MAX_UNREAD_CANCELLED_CALLS: usize = 65_536;
-const STREAM_WINDOW_BYTES: u32 = 1 << 20;
-/// Only an `Execute` stream is left unread, so its connection's other calls keep a window.
-const CONNECTION_WINDOW_BYTES: u32 = (2 * MAX_EXECUTE_STREAMS as u32 + 2) * STREAM_WINDOW_BYTES;
+const STREAM_WINDOW_BYTES: u32 = 1 << 19;
+/// The protocol's maximum. Only the streams' windows limit a client, so an unread one blocks no other call.
+const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+/// A read of sector 0 with its gRPC prefix.
+const MIN_CALL_BYTES: u64 = 9;
+// The HTTP/2 library charges up to 256 bytes for each small unread frame, and closes the connection beyond half its window.
+const _: () = assert!(
+    MAX_EXECUTE_STREAMS as u64 * (STREAM_WINDOW_BYTES as u64 / MIN_CALL_BYTES) * 256
+        <= CONNECTION_WINDOW_BYTES as u64 / 2
+);
 /// Well above a full batch, so that one with a few sectors too many gets the library's error.
 const MAX_REQUEST_BYTES: usize = 4 * ramvault::MAX_BATCH_SECTORS * ramvault::SECTOR_BYTES;
 /// The health check fails once the cache array has not confirmed this signer for this long.

@@ -3,31 +3,29 @@
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{BoxFuture, ready};
 use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::calls::{Answer, Caller, Calls};
-use crate::connection::ConnectionHandle;
+use crate::calls::{Answer, Calls};
 use crate::messages::require_field;
 use crate::proto::error::Kind;
 use crate::proto::{self, call, reply, volume_server};
 use crate::scan::start_scan;
+use crate::scan_slots::{MAX_SCANS, ScanSlots};
 use crate::write_order::StreamId;
 
-/// The volume's other snapshots stay free for its backups.
-const MAX_SCANS: usize = 2;
 pub(crate) const MAX_EXECUTE_STREAMS: usize = 64;
 /// With this many unanswered calls, a stream is not read.
 const MAX_OPEN_CALLS: usize = 4096;
 
 pub(crate) struct Service {
     calls: Arc<Calls>,
-    scan_permits: Arc<Semaphore>,
+    scan_slots: ScanSlots,
     stream_permits: Arc<Semaphore>,
     next_stream_id: AtomicU64,
 }
@@ -36,17 +34,15 @@ impl Service {
     pub fn new(calls: Calls) -> Self {
         Self {
             calls: Arc::new(calls),
-            scan_permits: Arc::new(Semaphore::new(MAX_SCANS)),
+            scan_slots: ScanSlots::default(),
             stream_permits: Arc::new(Semaphore::new(MAX_EXECUTE_STREAMS)),
             next_stream_id: AtomicU64::new(1),
         }
     }
 }
 
-fn acquire_permit(permits: &Arc<Semaphore>, limit: usize, name: &str) -> Answer<OwnedSemaphorePermit> {
-    let create_error =
-        |_| proto::Error::new(Kind::Overloaded, format!("overloaded: {limit} {name} are open"));
-    Arc::clone(permits).try_acquire_owned().map_err(create_error)
+fn create_limit_error(limit: usize, name: &str) -> proto::Error {
+    proto::Error::new(Kind::Overloaded, format!("overloaded: {limit} {name} are open"))
 }
 
 /// Parses a `grpc-timeout` header.
@@ -71,27 +67,21 @@ fn split_request<T>(request: Request<T>) -> (T, Option<Duration>) {
     (request.into_inner(), timeout.map(|timeout| timeout - timeout / 10))
 }
 
-fn get_caller<T>(request: &Request<T>, stream: StreamId) -> Caller {
-    Caller { connection: request.extensions().get::<ConnectionHandle>().cloned().unwrap_or_default(), stream }
-}
-
 async fn start_call(
     calls: &Calls,
     call: proto::Call,
-    caller: &Caller,
+    stream: StreamId,
 ) -> Answer<BoxFuture<'static, Answer<reply::Result>>> {
     use reply::Result as Reply;
     let timeout = (call.timeout_us > 0).then(|| Duration::from_micros(call.timeout_us));
     Ok(match require_field(call.request, "call that this server knows")? {
         call::Request::Read(request) => calls.start_read(request, timeout)?.map_ok(Reply::Read).boxed(),
         call::Request::Write(request) => {
-            calls.start_write(request, timeout, caller).await?.wait_for_commit().map_ok(Reply::Write).boxed()
+            calls.start_write(request, timeout, stream).await?.wait_for_commit().map_ok(Reply::Write).boxed()
         }
-        call::Request::Accept(request) => calls
-            .start_accept(request, timeout, caller.stream)?
-            .wait_for_commit()
-            .map_ok(Reply::Write)
-            .boxed(),
+        call::Request::Accept(request) => {
+            calls.start_accept(request, timeout, stream)?.wait_for_commit().map_ok(Reply::Write).boxed()
+        }
         call::Request::WaitErased(request) => {
             calls.start_wait_erased(request, timeout)?.map_ok(Reply::WaitErased).boxed()
         }
@@ -124,9 +114,8 @@ impl volume_server::Volume for Service {
     }
 
     async fn write(&self, request: Request<proto::WriteRequest>) -> Unary<proto::WriteResponse> {
-        let caller = get_caller(&request, None);
         let (request, timeout) = split_request(request);
-        Ok(Response::new(self.calls.start_write(request, timeout, &caller).await?.wait_for_commit().await?))
+        Ok(Response::new(self.calls.start_write(request, timeout, None).await?.wait_for_commit().await?))
     }
 
     async fn accept(&self, request: Request<proto::AcceptRequest>) -> Unary<proto::WriteResponse> {
@@ -150,24 +139,29 @@ impl volume_server::Volume for Service {
     }
 
     async fn scan(&self, request: Request<proto::ScanRequest>) -> Unary<Self::ScanStream> {
-        let permit = acquire_permit(&self.scan_permits, MAX_SCANS, "scans")?;
-        let responses = start_scan(self.calls.get_volume(None)?, request.into_inner(), permit).await?;
+        let slot = self
+            .scan_slots
+            .acquire_slot(Instant::now())
+            .ok_or_else(|| create_limit_error(MAX_SCANS, "scans"))?;
+        let responses = start_scan(self.calls.get_volume(None)?, request.into_inner(), slot).await?;
         Ok(Response::new(responses.map_err(Status::from).boxed()))
     }
 
     async fn execute(&self, request: Request<Streaming<proto::Call>>) -> Unary<Self::ExecuteStream> {
-        let permit = acquire_permit(&self.stream_permits, MAX_EXECUTE_STREAMS, "Execute streams")?;
+        let permit = Arc::clone(&self.stream_permits)
+            .try_acquire_owned()
+            .map_err(|_| create_limit_error(MAX_EXECUTE_STREAMS, "Execute streams"))?;
         let calls = Arc::clone(&self.calls);
         let stream = NonZeroU64::new(self.next_stream_id.fetch_add(1, Ordering::Relaxed));
-        let context = Arc::new((calls, get_caller(&request, stream), permit));
+        let context = Arc::new((calls, permit));
         let start_reply = move |call: proto::Call| {
             let (context, id) = (Arc::clone(&context), call.id);
             let create_reply = move |result: Answer<_>| {
                 Ok(proto::Reply { id, result: Some(result.unwrap_or_else(reply::Result::Error)) })
             };
             async move {
-                let (calls, caller, _permit) = &*context;
-                Ok(ready(start_call(calls, call, caller).await).try_flatten().map(create_reply))
+                let (calls, _permit) = &*context;
+                Ok(ready(start_call(calls, call, stream).await).try_flatten().map(create_reply))
             }
         };
         Ok(Response::new(

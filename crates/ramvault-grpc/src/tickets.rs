@@ -1,24 +1,15 @@
 //! Single-use tickets, which let each write start at most once (`journal/serve.md`).
 
-use std::collections::VecDeque;
-use std::time::{Duration, Instant};
-
 use crate::proto::Ticket;
 
 /// A ticket expires once this many newer ones were issued: after 28 minutes of 20,000 updates/s. It costs 8 MiB.
 const WINDOW_TICKETS: u64 = 1 << 26;
-
-const ISSUE_TIME_RESOLUTION: Duration = Duration::from_millis(10);
-/// At least 82 s. An older ticket's age is unknown.
-const MAX_ISSUE_TIMES: usize = 8_192;
 
 pub(crate) struct Tickets {
     server_id: u64,
     next_number: u64,
     /// One bit per ticket of the window, by its number modulo the window.
     unused_bits: Vec<u64>,
-    /// Ascending. No ticket from this number on was issued before that time.
-    issue_times: VecDeque<(u64, Instant)>,
 }
 
 impl Default for Tickets {
@@ -29,12 +20,7 @@ impl Default for Tickets {
 
 impl Tickets {
     fn new(window_tickets: u64) -> Self {
-        Self {
-            server_id: rand::random(),
-            next_number: 0,
-            unused_bits: vec![0; window_tickets as usize / 64],
-            issue_times: VecDeque::new(),
-        }
+        Self { server_id: rand::random(), next_number: 0, unused_bits: vec![0; window_tickets as usize / 64] }
     }
 
     fn get_bit(&mut self, number: u64) -> (&mut u64, u64) {
@@ -45,20 +31,9 @@ impl Tickets {
     pub fn issue_ticket(&mut self) -> Ticket {
         let number = self.next_number;
         self.next_number += 1;
-        let now = Instant::now();
-        if self.issue_times.back().is_none_or(|&(_, time)| now >= time + ISSUE_TIME_RESOLUTION) {
-            self.issue_times.drain(..(self.issue_times.len() + 1).saturating_sub(MAX_ISSUE_TIMES));
-            self.issue_times.push_back((number, now));
-        }
         let (word, mask) = self.get_bit(number);
         *word |= mask;
         Ticket { server_id: self.server_id, number }
-    }
-
-    /// Returns an upper bound on the time since `ticket` was issued, and so since any call with it began.
-    pub fn get_max_age(&self, ticket: Ticket) -> Duration {
-        let index = self.issue_times.partition_point(|&(number, _)| number <= ticket.number).checked_sub(1);
-        index.map_or(Duration::MAX, |index| self.issue_times[index].1.elapsed())
     }
 
     /// Succeeds once per ticket. An error says why an earlier attempt may have used it.

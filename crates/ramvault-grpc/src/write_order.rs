@@ -6,8 +6,8 @@ use std::num::NonZeroU64;
 
 use crate::proto::Ticket;
 
-/// Sectors beyond this share entries, which can only cause a needless check. An entry has 16 bytes.
-const MAX_ENTRY_COUNT: u64 = 1 << 22;
+/// Sectors beyond this share entries, which can only cause a needless refusal. An entry has 16 bytes.
+pub(crate) const MAX_ENTRY_COUNT: u64 = 1 << 22;
 
 /// Identifies an `Execute` stream, whose calls start in their order. `None` is a unary call.
 pub(crate) type StreamId = Option<NonZeroU64>;
@@ -19,10 +19,12 @@ pub(crate) struct WriteOrder {
 }
 
 impl WriteOrder {
-    /// Returns the ticket number of a write of `sector` that its caller may have sent after the one with `ticket`.
-    pub fn find_later_write(&self, sector: u64, ticket: Ticket, stream: StreamId) -> Option<u64> {
-        let (number, its_stream) = self.entries[sector.checked_rem(self.entries.len() as u64)? as usize];
-        (ticket.number < number && (stream.is_none() || stream != its_stream)).then_some(number)
+    /// Whether a write of `sector` has started that its caller may have sent after the one with `ticket`.
+    pub fn has_later_write(&self, sector: u64, ticket: Ticket, stream: StreamId) -> bool {
+        sector.checked_rem(self.entries.len() as u64).is_some_and(|index| {
+            let (number, its_stream) = self.entries[index as usize];
+            ticket.number < number && (stream.is_none() || stream != its_stream)
+        })
     }
 
     pub fn record_write(&mut self, sector: u64, capacity: u64, ticket: Ticket, stream: StreamId) {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::future::pending;
-use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -15,7 +14,8 @@ use ramvault_grpc::proto::read_request::Mode;
 use ramvault_grpc::proto::sector_write::{Condition, Content};
 use ramvault_grpc::proto::volume_client::VolumeClient;
 use ramvault_grpc::proto::{self, Ticket, call, reply, scan_item};
-use tokio::net::UnixListener;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Status};
 use tonic_health::pb::HealthCheckRequest;
@@ -114,7 +114,7 @@ impl TestServer {
 }
 
 fn create_request(ticket: Option<Ticket>, writes: Vec<proto::SectorWrite>) -> proto::WriteRequest {
-    proto::WriteRequest { ticket, writes, may_pass_newer_tickets: false }
+    proto::WriteRequest { ticket, writes, retry_reservation_us: 0 }
 }
 
 fn create_write(sector: u64, expected: Option<proto::Version>, data: &[u8]) -> proto::SectorWrite {
@@ -230,46 +230,56 @@ async fn only_the_same_stream_may_write_a_sector_with_an_older_ticket() {
     assert_eq!(execute_writes(vec![tickets[0]]).await, [false]);
 }
 
-/// The retry has timed out for its caller, and a proxy delivers it after the caller's next write.
-#[tokio::test]
-async fn a_retry_that_may_have_timed_out_passes_no_newer_ticket() {
-    const TIMEOUT: Duration = Duration::from_secs(2);
-    let cluster = TestVolume::start(CAPACITY);
-    let server = TestServer::start(&cluster).await;
-    let discard = proto::SectorWrite { content: Some(Content::Discard(true)), ..create_write(2, None, b"") };
-    let conditional_write = create_write(3, Some(proto::Version::default()), b"new");
-    let old_tickets = server.issue_tickets(3).await;
-    tokio::time::sleep(TIMEOUT).await;
-    for (later_write, ticket) in
-        [create_write(1, None, b"new"), discard, conditional_write].into_iter().zip(old_tickets)
-    {
-        let sector = later_write.sector();
-        let version = server.write(&[later_write]).await.unwrap();
-        let writes = vec![create_write(0, None, b"old"), create_write(sector, None, b"old")];
-        let mut request = tonic::Request::new(proto::WriteRequest {
-            ticket: Some(ticket),
-            writes,
-            may_pass_newer_tickets: true,
-        });
-        request.set_timeout(TIMEOUT);
-        assert_error(server.get_client().write(request).await, Code::Unavailable, Kind::Unavailable);
-        assert_eq!(server.read(sector).await.version, Some(version));
-        assert_eq!(server.read(0).await.state(), proto::sector::State::Unwritten);
-    }
+/// Returns an unconditional write of sector 1 that has been overtaken, with its `retry_ticket`.
+async fn create_retry(server: &TestServer, retry_reservation_us: u32) -> proto::WriteRequest {
+    let ticket = server.issue_tickets(1).await[0];
+    server.write(&[create_write(1, None, b"other")]).await.unwrap();
+    let request = proto::WriteRequest {
+        retry_reservation_us,
+        ..create_request(Some(ticket), vec![create_write(1, None, b"old")])
+    };
+    let error =
+        assert_error(server.get_client().write(request.clone()).await, Code::Unavailable, Kind::Unavailable);
+    proto::WriteRequest { ticket: error.retry_ticket, ..request }
 }
 
-/// An open bug (`journal/write-order-over-grpc.md`). The retry has no deadline, and its caller has given it up and
-/// written again. A proxy delivers the retry, and delays its cancellation.
+/// The retry has no deadline, and its caller has given it up and written again. A proxy delivers the retry, and delays
+/// its cancellation.
 #[tokio::test]
-#[should_panic(expected = "the abandoned retry has undone a later write")]
 async fn a_retry_whose_cancellation_is_late_undoes_no_later_write() {
     let cluster = TestVolume::start(CAPACITY);
     let server = TestServer::start(&cluster).await;
-    let ticket = server.issue_tickets(1).await[0];
-    let version = server.write(&[create_write(1, None, b"new")]).await.unwrap();
-    let request = create_request(Some(ticket), vec![create_write(1, None, b"old")]);
-    server.get_client().write(proto::WriteRequest { may_pass_newer_tickets: true, ..request }).await.ok();
-    assert_eq!(server.read(1).await.version, Some(version), "the abandoned retry has undone a later write");
+    for reservation_us in [0, 50_000, u32::MAX] {
+        let retry = create_retry(&server, reservation_us).await;
+        let version = server.write(&[create_write(1, None, b"new")]).await.unwrap();
+        let result = server.get_client().write(retry).await;
+        assert_eq!(
+            server.read(1).await.version,
+            Some(version),
+            "the abandoned retry has undone a later write"
+        );
+        assert!(assert_error(result, Code::Unavailable, Kind::Unavailable).is_overtaken);
+    }
+}
+
+/// Each retry is slower than the other client's write, which would overtake it without a reservation.
+#[tokio::test]
+async fn a_newer_write_waits_for_a_reserved_retry() {
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    // An attempt fails only if the test stalls for the whole reservation.
+    for _ in 0..20 {
+        let (retry, ticket) = (create_retry(&server, u32::MAX).await, server.issue_tickets(1).await[0]);
+        let send_retry = async {
+            server.write(&[create_write(2, None, b"another sector")]).await.unwrap();
+            server.get_client().write(retry).await
+        };
+        let writes = [create_write(1, None, b"new")];
+        if let (Ok(version), Ok(_)) = tokio::join!(biased; server.write_with(ticket, &writes), send_retry) {
+            return assert_eq!(server.read(1).await.version, Some(version));
+        }
+    }
+    panic!("the newer write overtook every retry");
 }
 
 /// Returns the frames of a new HTTP/2 connection with one whole call of `method`.
@@ -288,46 +298,6 @@ fn encode_call(method: &str, message: &impl prost::Message) -> Vec<u8> {
 
 fn encode_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream_id.to_be_bytes(), payload].concat()
-}
-
-/// The runtime has one thread, so the server finds the write and what follows it in the socket, as after a stall.
-#[tokio::test]
-async fn an_overtaken_write_starts_only_if_its_caller_still_waits() {
-    let cluster = TestVolume::start(CAPACITY);
-    let server = TestServer::start(&cluster).await;
-    for method in ["Write", "Execute"] {
-        for (is_cancelled, is_closed) in [(true, false), (false, true), (false, false)] {
-            let ticket = server.issue_tickets(1).await[0];
-            let version = server.write(&[create_write(1, None, b"new")]).await.unwrap();
-            let write = proto::WriteRequest {
-                ticket: Some(ticket),
-                writes: vec![create_write(1, None, b"old")],
-                may_pass_newer_tickets: true,
-            };
-            let call =
-                proto::Call { id: 0, timeout_us: 0, request: Some(call::Request::Write(write.clone())) };
-            let mut bytes =
-                if method == "Write" { encode_call(method, &write) } else { encode_call(method, &call) };
-            // Frames of an unknown kind keep the cancellation out of the server's first reads.
-            bytes.extend(encode_frame(0xff, 0, 0, &[0; 8192]).repeat(8));
-            if is_cancelled {
-                bytes.extend(encode_frame(3, 0, 1, &8u32.to_be_bytes()));
-            }
-            let mut socket =
-                std::os::unix::net::UnixStream::connect(server.directory.path().join("socket")).unwrap();
-            socket.write_all(&bytes).unwrap();
-            if is_closed {
-                socket.shutdown(std::net::Shutdown::Write).unwrap();
-            }
-            if is_cancelled || is_closed {
-                for _ in 0..20 {
-                    assert_eq!(server.read(1).await.version, Some(version), "{method}, closed: {is_closed}");
-                }
-            } else {
-                while server.read(1).await.version == Some(version) {}
-            }
-        }
-    }
 }
 
 #[tokio::test]
@@ -569,4 +539,38 @@ async fn streams_whose_replies_are_unread_block_no_other_call_of_their_connectio
         let is_idle = call_count.load(Ordering::Relaxed) == previous_count;
         idle_read_count = if is_idle { idle_read_count + 1 } else { 0 };
     }
+}
+
+/// The client opens no window for the replies, so the server stops reading each stream after its first calls.
+#[tokio::test]
+async fn unread_small_calls_do_not_close_their_connection() {
+    const STREAM_COUNT: u32 = 8;
+    let cluster = TestVolume::start(CAPACITY);
+    let server = TestServer::start(&cluster).await;
+    let request = call::Request::IssueTickets(proto::IssueTicketsRequest { count: 1 });
+    let first_stream = encode_call("Execute", &proto::Call { id: 0, timeout_us: 0, request: Some(request) });
+    // The preface and the settings have 33 bytes, and a frame's header has 9.
+    let (headers, message) = first_stream[42..].split_at(usize::from(first_stream[35]));
+    let zero_window = encode_frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]);
+    let mut socket = UnixStream::connect(server.directory.path().join("socket")).await.unwrap();
+    socket.write_all(&[&first_stream[..24], &zero_window].concat()).await.unwrap();
+    let (mut reader, mut writer) = socket.split();
+    let mut read_frame_kind = async || {
+        let mut header = [0; 9];
+        reader.read_exact(&mut header).await.expect("the server closed the connection");
+        let length = u32::from_be_bytes([0, header[0], header[1], header[2]]);
+        reader.read_exact(&mut vec![0; length as usize]).await.unwrap();
+        assert_ne!(header[3], 7, "the server closed the connection");
+        header[3]
+    };
+    // The server's window update, which follows its settings.
+    while read_frame_kind().await != 8 {}
+    let mut bytes = encode_frame(4, 1, 0, &[]);
+    for stream_id in (0..STREAM_COUNT).map(|index| 2 * index + 1) {
+        bytes.extend(encode_frame(1, 4, stream_id, headers));
+        bytes.extend(encode_frame(0, 0, stream_id, &message[9..]).repeat(50_000));
+    }
+    bytes.extend(encode_frame(6, 0, 0, &[0; 8]));
+    let wait_for_pong = async { while read_frame_kind().await != 6 {} };
+    tokio::join!(writer.write_all(&bytes), wait_for_pong).0.unwrap();
 }

@@ -4,7 +4,7 @@ from typing import Any, cast
 
 import grpc
 
-from ramvault.v1.volume_pb2 import Error
+from ramvault.v1.volume_pb2 import Error, Ticket
 from ramvault.values import Version, decode_version
 
 ERROR_TRAILER = "ramvault-error-bin"
@@ -36,6 +36,8 @@ class UnavailableError(VolumeError):
 
 class OvertakenError(UnavailableError):
     """A concurrent write of the sector with a newer ticket has started first."""
+
+    retry_ticket: Ticket
 
 
 class OverloadedError(VolumeError):
@@ -99,6 +101,8 @@ def convert_error(failure: grpc.RpcError, *, is_write: bool) -> VolumeError:
     error.is_fenced = message.is_fenced
     if isinstance(error, ConflictError | UnverifiedError):
         error.sector = message.sector
+    if isinstance(error, OvertakenError):
+        error.retry_ticket = message.retry_ticket
     if isinstance(error, ConflictError):
         error.actual = decode_version(message.actual_version)
     return error

@@ -54,6 +54,9 @@ CHANNEL_OPTIONS = [
 MAX_TIMEOUT_S = 365 * 24 * 3600
 MIN_CONFLICT_DELAY_S = 0.001
 MAX_CONFLICT_DELAY_S = 0.05
+# Other writes of the sector wait this long if the retry never comes. It grows while this process is slower.
+MIN_RETRY_RESERVATION_US = 20_000
+MAX_RETRY_RESERVATION_US = 1_000_000
 
 Response = TypeVar("Response", bound=Message)
 
@@ -116,14 +119,19 @@ class Volume:
     def write_batch(self, writes: Sequence[SectorWrite], *, timeout: float | None = None) -> Version:
         """Writes 1 to 64 distinct sectors, all or none."""
         deadline = self._compute_deadline(timeout)
-        request = messages.WriteRequest(writes=[encode_write(write) for write in writes])
+        request = messages.WriteRequest(
+            writes=[encode_write(write) for write in writes], retry_reservation_us=MIN_RETRY_RESERVATION_US
+        )
+        request.ticket.CopyFrom(self._issue_ticket(writes[0].sector if writes else 0, deadline))
         while True:
-            request.ticket.CopyFrom(self._issue_ticket(writes[0].sector if writes else 0, deadline))
             try:
                 return self._write("Write", request, deadline)
-            except OvertakenError:
-                # It had no effect. `_issue_ticket` revokes the retry if its outcome is unknown.
-                request.may_pass_newer_tickets = True
+            except OvertakenError as error:
+                # It had no effect, whereas a retry without time left would have an unknown outcome.
+                if time.monotonic() >= deadline:
+                    raise
+                request.ticket.CopyFrom(error.retry_ticket)
+                request.retry_reservation_us = min(4 * request.retry_reservation_us, MAX_RETRY_RESERVATION_US)
 
     def update(
         self, sector: int, change: Callable[[Sector], bytes | None], *, timeout: float | None = None
