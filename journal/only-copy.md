@@ -19,6 +19,7 @@ The signer may have the only copy of an array's sectors if it has bodies of that
 | Close, and freeing the volume | One confirmation per array that has bodies. A check that took over 2 s is repeated, because another array may have failed meanwhile |
 | Eviction | An evicted entry stays pinned until a later confirmation of its home. One confirmation serves a batch of 1/8 of the home's share of the cache, at most 256 |
 | Another signer's attach | The owner lists the homes of which it has bodies, and the attacher's own probe is the fresh test |
+| An online cutover | As for a fenced signer, until the target is active |
 | Being fenced | One confirmation per array. Each array is wiped on its own answer |
 
 ## Decisions

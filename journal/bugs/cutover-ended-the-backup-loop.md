@@ -11,3 +11,5 @@
 **Test.** `a_cutover_fails_an_open_scan_and_the_next_increment_has_the_writes_to_both_volumes`.
 
 **Later.** That failure raised an alert at a planned change. The loop now retries a retired volume with a successor for 60 s before it counts one (`the_loop_follows_an_online_migration_with_a_chain_of_the_new_volume`).
+
+**Snapshots and the last backup.** Both still failed as if the volume were retired, with an error that is not retryable. After that error, a snapshot now waits behind the held calls, and starts again on the new volume. An open scan cannot continue, because the source has wiped its values, and fails as `Overloaded`. `list_changed_sectors` and the last backup then repeat (`a_snapshot_waits_for_a_cutover_and_is_of_the_new_volume`, `a_last_backup_waits_for_a_cutover`). Like any call, they fail as `Unavailable` if the cutover outlasts their timeout.

@@ -153,7 +153,16 @@ impl Worker {
     }
 
     fn write_last_backup(&mut self) -> Result<(), BackupError> {
-        self.run_interval(false)?;
+        // An online cutover replaces the volume, and the next attempt starts the new one's chain.
+        while let Err(error) = self.run_interval(false) {
+            if !matches!(
+                error,
+                BackupError::Migrated
+                    | BackupError::Volume(Error::Overloaded { cause: ramvault::Overload::LifecycleChange })
+            ) {
+                return Err(error);
+            }
+        }
         match self.shared.status.lock().get_status().missing_count {
             0 => Ok(()),
             missing_count => Err(BackupError::Incomplete { missing_count }),

@@ -105,9 +105,11 @@ impl BackupError {
     pub(crate) fn is_cutover(&self) -> bool {
         matches!(
             self,
-            Self::Volume(ramvault::Error::InvalidArgument(InvalidArgument::InactiveVolume {
-                lifecycle: Lifecycle::Retired { successor: Some(_) }
-            }))
+            Self::Volume(
+                ramvault::Error::InvalidArgument(InvalidArgument::InactiveVolume {
+                    lifecycle: Lifecycle::Retired { successor: Some(_) }
+                }) | ramvault::Error::Overloaded { cause: ramvault::Overload::LifecycleChange }
+            )
         )
     }
 

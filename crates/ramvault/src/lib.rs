@@ -37,6 +37,7 @@ mod creation;
 mod credential;
 mod driver;
 mod error;
+mod fork;
 mod heap;
 mod lost_sectors;
 mod manifest_key;

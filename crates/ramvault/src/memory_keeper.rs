@@ -54,11 +54,10 @@ extern "C" fn close_inherited_writer() {
     unsafe { libc::close(WRITER_DESCRIPTOR.swap(-1, Relaxed)) };
 }
 
-/// Whether this thread has a seccomp filter as a program or its service manager installs it. Such a filter may kill
-/// the process for a `clone`. A container's default filter permits it, and needs no `no_new_privs`.
+/// Whether this thread may have a seccomp filter. That may kill the process for a `clone`, and cannot be inspected.
 fn is_confined() -> bool {
     let status = std::fs::read_to_string("/proc/thread-self/status").unwrap_or_default();
-    !status.contains("Seccomp:\t0") && !status.contains("NoNewPrivs:\t0")
+    !status.contains("Seccomp:\t0")
 }
 
 /// Leaves this thread, and so the keeper, no signal handler to run and no descriptor but `kept_descriptor`.
@@ -198,7 +197,13 @@ mod tests {
             create_instruction(BPF_RET | BPF_K, libc::SECCOMP_RET_KILL_PROCESS, 0),
             create_instruction(BPF_RET | BPF_K, libc::SECCOMP_RET_ALLOW, 0),
         ];
-        assert!(install_filter(&mut filter));
+        // Only a privileged process can install it without `no_new_privs`.
+        let program = sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+        // SAFETY: `program` and `filter` outlive the call.
+        let result = unsafe {
+            libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, 0_usize, &raw const program)
+        };
+        assert!(result == 0 || install_filter(&mut filter));
         let count_threads = || std::fs::read_dir("/proc/self/task").unwrap().count();
         let thread_count = count_threads();
         start_memory_keeper().unwrap();

@@ -6,6 +6,7 @@ use std::task::{Context, Poll, ready};
 use futures_channel::oneshot;
 use ramvault_protocol::volume::Outcome;
 
+use crate::fork::ForkDepth;
 use crate::{Error, Sector, UnknownCause, Version};
 
 pub(crate) type OutcomeSender = oneshot::Sender<Result<Outcome, Error>>;
@@ -19,11 +20,12 @@ pub(crate) type OutcomeReceiver = oneshot::Receiver<Result<Outcome, Error>>;
 pub struct Operation<T> {
     receiver: OutcomeReceiver,
     extract_value: fn(Outcome) -> Option<T>,
+    fork_depth: ForkDepth,
 }
 
 impl<T> Operation<T> {
     pub(crate) fn new(receiver: OutcomeReceiver, extract_value: fn(Outcome) -> Option<T>) -> Self {
-        Self { receiver, extract_value }
+        Self { receiver, extract_value, fork_depth: ForkDepth::get_current() }
     }
 
     /// Blocks the calling thread until the operation has finished.
@@ -36,8 +38,11 @@ impl<T> Future for Operation<T> {
     type Output = Result<T, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        // The driver drops a sender unused only if one of its threads has failed.
-        let result = ready!(Pin::new(&mut self.receiver).poll(context));
+        // The driver drops a sender unused only if one of its threads has failed, and a forked child has none of them.
+        let result = match self.fork_depth.is_inherited() {
+            true => Err(oneshot::Canceled),
+            false => ready!(Pin::new(&mut self.receiver).poll(context)),
+        };
         let outcome = result.unwrap_or(Err(Error::OutcomeUnknown { cause: UnknownCause::WriterFailed }))?;
         Poll::Ready(Ok((self.extract_value)(outcome).expect("each operation has one kind of outcome")))
     }

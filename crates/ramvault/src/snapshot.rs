@@ -7,9 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use ramvault_protocol::volume::{self, Operation as VolumeOperation, Outcome, SnapshotCommand, SnapshotId};
 
 use crate::driver::Driver;
-use crate::{Error, Operation, Sector, Version, Volume, VolumeId, block_on};
+use crate::{
+    Error, InvalidArgument, Lifecycle, Operation, Overload, Sector, Version, Volume, VolumeId, block_on,
+};
 
 static NEXT_SNAPSHOT_ID: AtomicU64 = AtomicU64::new(0);
+/// An online migration has replaced the snapshot's volume.
+const MIGRATED: Error = Error::Overloaded { cause: Overload::LifecycleChange };
 
 /// One sector of a [`Scan`].
 pub type ScanItem = volume::ScanItem<Sector>;
@@ -30,6 +34,7 @@ pub struct Snapshot {
 /// Returns each selected sector of a [`Snapshot`] once, in no particular order. As an iterator, it blocks.
 ///
 /// Only its end proves that it is complete. After [`Error::Unavailable`] it can continue. Any other error repeats.
+/// The cutover of an online migration ends it with [`Error::Overloaded`], and the next snapshot is of the new volume.
 #[derive(Debug)]
 pub struct Scan {
     snapshot: Snapshot,
@@ -43,7 +48,7 @@ pub struct Scan {
 impl Volume {
     /// Takes a snapshot that has every write acknowledged before the call, and each batch wholly or not at all.
     ///
-    /// It waits for every open write, and like a read succeeds only if no successor had attached.
+    /// It waits for every open write and for an online cutover, and like a read succeeds only if no successor had attached.
     ///
     /// At most [`MAX_SNAPSHOTS`](crate::MAX_SNAPSHOTS) can
     /// be open. A snapshot keeps the old value of each sector that is written before its scan has returned it, and
@@ -91,6 +96,15 @@ impl Volume {
     }
 
     async fn start_snapshot(&self, command: SnapshotCommand) -> Result<Snapshot, Error> {
+        loop {
+            match self.start_current_snapshot(command.clone()).await {
+                Err(MIGRATED) => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn start_current_snapshot(&self, command: SnapshotCommand) -> Result<Snapshot, Error> {
         let attachment = self.get_current().get_attachment();
         // It exists before its start, so that dropping this future releases it.
         let mut snapshot = Snapshot {
@@ -100,7 +114,7 @@ impl Volume {
             volume_id: attachment.description.id,
             capacity: attachment.description.layout.capacity(),
         };
-        let outcome = snapshot.submit(command).await?;
+        let outcome = snapshot.convert_cutover_error(snapshot.submit(command).await).await?;
         let Outcome::Snapshot(version) = outcome else { unreachable!("a snapshot started as {outcome:?}") };
         snapshot.version = version;
         Ok(snapshot)
@@ -121,6 +135,15 @@ impl Volume {
     /// # Ok::<(), ramvault::Error>(()) }).unwrap();
     /// ```
     pub async fn list_changed_sectors(&self, since: Version) -> Result<Vec<u64>, Error> {
+        loop {
+            match self.scan_changed_sectors(since).await {
+                Err(MIGRATED) => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn scan_changed_sectors(&self, since: Version) -> Result<Vec<u64>, Error> {
         let (mut scan, mut sectors) = (self.snapshot().await?.scan_changes(since, &[]), Vec::new());
         while let Some(items) = scan.next_batch().await? {
             let is_written = |item: &&ScanItem| !matches!(&item.value, ScanValue::Stored(sector) if sector.version() == Version::UNWRITTEN);
@@ -163,6 +186,24 @@ impl Snapshot {
         Scan { selection: Some(selection), ..self.scan() }
     }
 
+    /// Replaces the retirement by this signer's own migration with `MIGRATED`, once the new volume serves.
+    async fn convert_cutover_error<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
+        let Err(
+            error @ Error::InvalidArgument(InvalidArgument::InactiveVolume {
+                lifecycle: Lifecycle::Retired { successor: Some(_) },
+            }),
+        ) = result
+        else {
+            return result;
+        };
+        // A call without an operation returns its error, but waits in a cutover like any other.
+        let call = Operation::new(self.driver.submit(Err(error.clone()), None), Some).await;
+        match self.driver.has_handed_over() {
+            true => Err(MIGRATED),
+            false => Err(call.err().unwrap_or(error)),
+        }
+    }
+
     /// No limit on calls applies, so overload cannot refuse a release.
     fn submit(&self, command: SnapshotCommand) -> Operation<Outcome> {
         Operation::new(
@@ -187,6 +228,11 @@ impl fmt::Debug for Snapshot {
 impl Scan {
     /// Returns the next 1 to 256 sectors, or `None` at the end. Dropping the future loses none.
     pub async fn next_batch(&mut self) -> Result<Option<Vec<ScanItem>>, Error> {
+        let result = self.read_batch().await;
+        self.snapshot.convert_cutover_error(result).await
+    }
+
+    async fn read_batch(&mut self) -> Result<Option<Vec<ScanItem>>, Error> {
         if let Some(selection) = &mut self.selection {
             self.selection_error = selection.await.err();
             self.selection = None;

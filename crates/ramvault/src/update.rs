@@ -7,7 +7,6 @@ use futures_channel::oneshot;
 use ramvault_protocol::volume::{SectorValue, UpdateDecision};
 
 use crate::driver::UpdateFunction;
-use crate::operation::{OutcomeReceiver, extract_version};
 use crate::sector::copy_to_body;
 use crate::{Error, Operation, Sector, Version};
 
@@ -111,8 +110,11 @@ pub(crate) fn wrap_function<T: Send + 'static, E: Send + 'static>(
 }
 
 impl<T, E> HeldResult<T, E> {
-    pub async fn release_after(self, outcome: OutcomeReceiver) -> Result<Result<Updated<T>, E>, Error> {
-        let version = Operation::new(outcome, |outcome| Some(extract_version(outcome))).await?;
+    pub async fn release_after(
+        self,
+        commit: Operation<Option<Version>>,
+    ) -> Result<Result<Updated<T>, E>, Error> {
+        let version = commit.await?;
         let result = self.0.await.expect("an update succeeds only after its function has run");
         Ok(result.unwrap_or_else(|panic| resume_unwind(panic)).map(|value| Updated { value, version }))
     }

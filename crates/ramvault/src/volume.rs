@@ -11,6 +11,7 @@ use ramvault_protocol::volume::{
 };
 
 use crate::driver::{CloseOptions, Driver, StateConstructor};
+use crate::fork::fail_after_fork;
 use crate::memory::require_memory_protection;
 use crate::metrics::{TextFormat, VolumeCollector};
 use crate::operation::{OutcomeReceiver, extract_sector, extract_version};
@@ -57,7 +58,10 @@ impl Attachment {
         let (description, options) = (credential.describe_volume(), options.clone());
         let manifest_key = credential.get_manifest_key();
         let attachment = Self { driver, description, options, manifest_key, successor: OnceLock::new() };
-        Ok((attachment, status.await.unwrap_or_else(|_| Err(Error::from_thread_failure()))?))
+        Ok((
+            attachment,
+            fail_after_fork(status).await?.unwrap_or_else(|_| Err(Error::from_thread_failure()))?,
+        ))
     }
 
     pub async fn hand_over(&self, successor: Volume) {
@@ -347,7 +351,7 @@ impl Volume {
     {
         let (driver, deadline) = (Arc::clone(self.get_driver()), self.deadline);
         async move {
-            let (value, lock) = driver.begin_update(sector, deadline).await?;
+            let (value, lock) = fail_after_fork(driver.begin_update(sector, deadline)).await??;
             let current = Sector(value);
             let decision = match change(&current) {
                 Some(data) => UpdateDecision::Write(copy_to_body(data.as_ref())?),
@@ -398,7 +402,8 @@ impl Volume {
         E: Send + 'static,
     {
         let (function, result) = wrap_function(change);
-        result.release_after(self.get_driver().update_many(sectors, function, self.deadline))
+        let receiver = self.get_driver().update_many(sectors, function, self.deadline);
+        result.release_after(Operation::new(receiver, |outcome| Some(extract_version(outcome))))
     }
 
     /// Makes the volume refuse every signer, this one included. It cannot be undone, and **no sector can be
@@ -444,7 +449,8 @@ impl Volume {
     /// assert_eq!(ramvault::block_on(end), ramvault::Error::Closed);
     /// ```
     pub fn wait_fenced(&self, timeout: Duration) -> impl Future<Output = Error> + Send + use<> {
-        Arc::clone(self.get_driver()).wait_fenced(timeout)
+        let end = fail_after_fork(Arc::clone(self.get_driver()).wait_fenced(timeout));
+        async { end.await.unwrap_or_else(|error| error) }
     }
 
     /// Refuses new operations with [`Error::Closed`], waits for the open ones, and disconnects.
@@ -467,7 +473,7 @@ impl Volume {
         timeout: Duration,
     ) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         let (close, driver) = (self.start_close(timeout, false), Arc::clone(self.get_driver()));
-        async move { close.await.and_then(|()| driver.offer_error.get().cloned().map_or(Ok(()), Err)) }
+        async move { close.await.and_then(|()| driver.get_offer_error().map_or(Ok(()), Err)) }
     }
 
     /// Like [`close_with_timeout`](Self::close_with_timeout), but it **drops the only copy of sectors**, and ends any
@@ -486,8 +492,8 @@ impl Volume {
         should_drop_only_copy: bool,
     ) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         let options = CloseOptions { deadline: Instant::now().checked_add(timeout), should_drop_only_copy };
-        let receiver = self.get_driver().start_close_with_options(options);
-        async { receiver.await.map_err(|_| Error::from_thread_failure()) }
+        let receiver = fail_after_fork(self.get_driver().start_close_with_options(options));
+        async { receiver.await?.map_err(|_| Error::from_thread_failure()) }
     }
 
     /// Returns the current counters.

@@ -286,10 +286,7 @@ fn a_cutover_fails_an_open_scan_and_the_next_increment_has_the_writes_to_both_vo
 
     for _ in 0..2 {
         let result = scan.next().expect("an incomplete scan has no end");
-        assert!(
-            matches!(result, Err(Error::InvalidArgument(InvalidArgument::InactiveVolume { .. }))),
-            "{result:?}"
-        );
+        assert_eq!(result.err(), Some(Error::Overloaded { cause: ramvault::Overload::LifecycleChange }));
     }
     assert_eq!(block_on(volume.list_changed_sectors(since)).unwrap(), [2, 3]);
 }

@@ -215,6 +215,36 @@ fn calls_in_a_forked_child_fail_at_once() {
 }
 
 #[test]
+fn futures_from_before_a_fork_fail_in_the_child() {
+    let cluster = TestVolume::start(100);
+    let volume = cluster.attach();
+    // This update's function never runs, so the lock of sector 0 keeps the later calls open.
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    let mut holder = Box::pin(volume.update(0, |_| Some([1])));
+    let mut update = Box::pin(volume.update(0, |_| Some([2])));
+    let mut end = Box::pin(volume.wait_fenced(Duration::MAX));
+    let _ = holder.as_mut().poll(&mut context);
+    let _ = update.as_mut().poll(&mut context);
+    assert!(end.as_mut().poll(&mut context).is_pending());
+    let (write, batch) = (volume.write(0, &[3]), volume.update_many(&[0], |_| Ok::<_, ()>(())));
+    // SAFETY: the child takes no lock but the allocator's, which glibc resets, and it never returns.
+    unsafe {
+        let pid = libc::fork();
+        if pid == 0 {
+            libc::alarm(30);
+            let errors = [write.wait().err(), block_on(batch).err()];
+            let is_correct = errors.iter().all(|error| matches!(error, Some(Error::OutcomeUnknown { .. })))
+                && block_on(update).is_err()
+                && matches!(block_on(end), Error::System(_));
+            libc::_exit(i32::from(!is_correct));
+        }
+        let mut status = -1;
+        assert_eq!(libc::waitpid(pid, &mut status, 0), pid);
+        assert_eq!(status, 0, "a future of the parent did not fail in the child");
+    }
+}
+
+#[test]
 fn close_and_retire_take_effect_although_their_futures_are_dropped() {
     let cluster = TestVolume::start(100);
     let volume = cluster.attach();

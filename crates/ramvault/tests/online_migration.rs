@@ -1,6 +1,7 @@
 //! What the handles of a volume see during `Volume::migrate_to`. The simulator's schedules cover the protocol.
 
 use std::cell::{Cell, RefCell};
+use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use ramvault::testing::TestVolume;
@@ -76,6 +77,21 @@ fn handles_and_versions_continue_through_two_migrations() {
     block_on(clone.close()).unwrap();
     assert_eq!(volume.read(1).wait(), Err(Error::Closed));
     assert_eq!(volumes[2].attach().read(1).wait().unwrap().version(), version);
+}
+
+#[test]
+fn a_snapshot_waits_for_a_cutover_and_is_of_the_new_volume() {
+    let (source, target) = start_volumes();
+    let volume = attach(&source, 1000);
+    let version = volume.write(1, b"before").wait().unwrap();
+    let (result, snapshot) = migrate_with_interruption(&volume, &target, MigrationStep::Activate, || {
+        let mut snapshot = Box::pin(volume.snapshot());
+        assert!(snapshot.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        snapshot
+    });
+    result.unwrap();
+    let snapshot = block_on(snapshot).expect("the snapshot failed at the cutover");
+    assert!(snapshot.volume_id() == target.credential.compute_volume_id() && snapshot.version() > version);
 }
 
 #[test]

@@ -227,6 +227,31 @@ fn a_stalled_export_delays_no_write_and_keeps_its_snapshot() {
 }
 
 #[test]
+fn a_last_backup_waits_for_a_cutover() {
+    let (cluster, volume, mut store) = start_volume();
+    let options = BackupOptions { interval: Duration::from_secs(3600), ..create_options(&store) };
+    let backups = BackupLoop::start(&volume, options).unwrap();
+    wait_for_backups(&backups, 1);
+    volume.write(1, b"last").wait().unwrap();
+    let target = cluster.start_migration_target(CAPACITY);
+    let (backups, stop) = (std::cell::Cell::new(Some(backups)), std::cell::OnceCell::new());
+    let report_progress = |step, _, _| {
+        if step == ramvault::MigrationStep::Activate
+            && let Some(backups) = backups.take()
+        {
+            stop.get_or_init(|| std::thread::spawn(|| backups.stop()));
+            // The test also passes if the backup starts later.
+            std::thread::sleep(Duration::from_millis(300));
+        }
+    };
+    let defaults = OnlineMigrationSpec::new(&target.credential, &target.addresses);
+    volume.migrate_to(&OnlineMigrationSpec { report_progress: &report_progress, ..defaults }).unwrap();
+    stop.into_inner().unwrap().join().unwrap().expect("the last backup failed at the cutover");
+    store.key = target.credential.get_manifest_key();
+    assert_eq!(store.read_state().unwrap(), read_volume(&volume));
+}
+
+#[test]
 fn the_loop_follows_an_online_migration_with_a_chain_of_the_new_volume() {
     let (cluster, volume, mut store) = start_volume();
     // A backup is then open at almost any time.

@@ -1,5 +1,6 @@
 //! What ends a signer process, and what does not while that may have the only copy of a sector.
 
+mod cutover;
 mod fenced;
 mod hangup;
 mod standby;

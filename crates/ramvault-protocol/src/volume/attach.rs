@@ -235,7 +235,11 @@ impl<C> VolumeState<C> {
         self.complete_lifecycle_call(Err(convert_error_after_send(&error)));
         // A retirement that this signer has not requested proves a successor too.
         let is_retired = matches!(error, VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }) if lifecycle.is_retired());
-        if matches!(error, VolumeError::Fenced { .. }) || (is_retired && self.lifecycle_change.is_none()) {
+        let has_successor =
+            matches!(error, VolumeError::Fenced { .. }) || (is_retired && self.lifecycle_change.is_none());
+        // Until the target is active, it may lose its copy together with the source, as on shared hosts.
+        let is_cutover = self.is_holding_calls() || error == InvalidArgument::UnfinishedCutover.into();
+        if has_successor || is_cutover {
             self.keep_fenced_values();
         }
         self.status = VolumeStatus::Failed(self.convert_attach_error(error));

@@ -1,5 +1,5 @@
 //! What a fenced signer does with its values. It keeps those of each array until that has shown a quorum, because the
-//! successor has no copy (`journal/only-copy.md`).
+//! successor has no copy (`journal/only-copy.md`). So does the source of an online cutover, until its target is active.
 //!
 //! It rewrites a home that it still owns after a majority seal. That is as safe as a signer whose notice of its
 //! successor is late: the successor uses no sector of a home before it has fenced that home.
@@ -121,7 +121,7 @@ impl<C> VolumeState<C> {
             (ArrayEvent::Fenced { .. } | ArrayEvent::WrongLifecycle(_), Phase::Restoring { .. }) => {
                 kept.phase = Phase::AwaitingOffer
             }
-            (ArrayEvent::Fenced { .. } | ArrayEvent::WrongLifecycle(_) | ArrayEvent::LifecycleChanged, _) => {
+            (ArrayEvent::Fenced { .. } | ArrayEvent::WrongLifecycle(_), _) => {
                 self.release_fenced_array(array)
             }
             (ArrayEvent::Confirmed { token }, Phase::Confirming { token: expected }) if token >= expected => {
@@ -206,6 +206,11 @@ impl<C> VolumeState<C> {
         }
         arrays.into_iter().for_each(|array| self.release_fenced_array(array));
         copies
+    }
+
+    /// Call once the target of an online migration is active. Each of its arrays has just shown a quorum.
+    pub fn release_migrated_values(&mut self) {
+        (0..self.arrays.len()).for_each(|array| self.release_fenced_array(array));
     }
 
     fn release_fenced_array(&mut self, array: usize) {

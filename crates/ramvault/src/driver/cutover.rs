@@ -62,6 +62,10 @@ impl Driver {
         receiver.await.ok();
     }
 
+    pub fn has_handed_over(&self) -> bool {
+        self.successor.get().is_some()
+    }
+
     pub(super) fn forward_input(&self, input: Input, successor: &Self) {
         match input {
             Input::Call { call, deadline, .. } => {
@@ -130,6 +134,7 @@ impl Owner {
             MigrationInput::HandOver(successor, sender) => {
                 assert!(self.volume.is_holding_calls() && self.driver.successor.set(successor).is_ok());
                 self.cutover.hand_over_sender = Some(sender);
+                self.volume.release_migrated_values();
                 self.forward_held_inputs(now);
             }
         }

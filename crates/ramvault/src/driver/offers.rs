@@ -15,6 +15,7 @@ use futures_util::future::{Either, select};
 use ramvault_protocol::Epoch;
 use ramvault_protocol::volume::{SectorValue, VolumeState};
 
+use super::Driver;
 use super::call::Input;
 use super::owner::Owner;
 use crate::{
@@ -46,6 +47,15 @@ impl Offers {
     pub fn handle_thread_exit(&mut self, refused_count: u64) {
         self.thread = None;
         self.refused_count += refused_count;
+    }
+}
+
+impl Driver {
+    /// After an online migration, the last driver makes the offers.
+    pub fn get_offer_error(&self) -> Option<Error> {
+        self.successor
+            .get()
+            .map_or_else(|| self.offer_error.get().cloned(), |successor| successor.get_offer_error())
     }
 }
 
@@ -165,5 +175,24 @@ impl Offer {
         self.copies = remaining_copies;
         // It has loaded only lines of other signers, and must leave the volume to the next one.
         volume.force_close(Duration::MAX).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::driver::mailbox;
+
+    #[test]
+    fn the_first_driver_reports_the_offer_error_of_the_last() {
+        let check_drivers = || {
+            let drivers =
+                [(); 3].map(|()| Arc::new(Driver::new(1, mailbox::create_mailbox(Arc::new(|| ())).0)));
+            drivers.windows(2).for_each(|pair| _ = pair[0].successor.set(Arc::clone(&pair[1])));
+            let error = Error::from(InvalidArgument::RestoredIntoRetiredVolume);
+            drivers[2].offer_error.get_or_init(|| error.clone());
+            assert_eq!(drivers[0].get_offer_error(), Some(error));
+        };
+        shuttle::check_random(check_drivers, 1);
     }
 }

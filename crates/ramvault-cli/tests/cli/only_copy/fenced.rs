@@ -35,7 +35,8 @@ fn fence_after_recovery(cluster: &TestCluster, server: &Server) -> Volume {
     pause_and_recover_homes(cluster, server);
     let successor = cluster.attach();
     for sector in 0..SECTOR_COUNT {
-        assert!(matches!(successor.read(sector).wait(), Err(Error::Corrupt { .. })));
+        let result = successor.read(sector).wait();
+        assert!(matches!(result, Err(Error::Corrupt { .. })), "sector {sector}: {result:?}");
     }
     send_signal(server.child.id(), Signal::CONT);
     successor
