@@ -43,7 +43,7 @@ A read's reply has no header, because the stripe has one. Only after a proven lo
 | XOR the header, folded to 16 bytes, into the tag of the table's cell | Chosen: no bytes, and a corrupt header is a bad tag, which the existing scrub and repair handle |
 
 The mask detects accidents. It is no MAC: the headers are in the enclave's own memory, beside the tag key and the counters.
-A damaged line still serves its header unverified, like its label. The signer authenticates it, and a member takes such copies only by a vote, and never in place of a verified one.
+A damaged line still serves its header, like its label, now only if [a checksum](bugs/catch-up-copied-a-corrupt-header.md#a-checksum-without-memory) matches. The signer authenticates it, and a member takes such copies only by a vote, and never in place of a verified one.
 
 A home keeps no version outside the cell, which would cost 8 more bytes. A home sector with 8 damaged cells therefore loses its header with its version.
 

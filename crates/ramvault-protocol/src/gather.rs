@@ -71,7 +71,7 @@ pub(crate) fn is_header_verified(answer: SectorShards<'_>) -> bool {
 }
 
 /// Returns the header that most of `answers` with a header have, or else any of them. All must be of one write.
-/// No tag has verified the header of a damaged line, so this vote (Boyer-Moore) keeps a corrupt one from spreading.
+/// Release 0.4.0 serves a damaged cell's header unchecked, so this vote (Boyer-Moore) keeps a corrupt one from spreading.
 pub(crate) fn choose_header<'a>(
     answers: impl Iterator<Item = (Slot, SectorShards<'a>)>,
 ) -> Option<&'a EncryptedHeader> {

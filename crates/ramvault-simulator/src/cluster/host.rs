@@ -21,6 +21,8 @@ pub enum Corruption {
     FlipBitAndRetag(usize),
     /// Flips this bit of the sector's header, which is outside the cell.
     FlipHeaderBit(usize),
+    /// Like `FlipHeaderBit` in a member of release 0.4.0, which has no checksum and so still serves that header.
+    FlipUncheckedHeaderBit(usize),
     /// Exchanges the table's cell with that of another sector.
     SwapWith(u32),
     /// Overwrites the table's cell, for example with an old result of [`Cluster::copy_cell`].
@@ -326,6 +328,9 @@ impl Cluster {
         if let Corruption::FlipBitAndRetag(_) = corruption {
             self.arrays[array].oracle.observe_retag(view_index, SectorIndex(sector));
         }
+        if let Corruption::FlipHeaderBit(_) = corruption {
+            self.arrays[array].oracle.headers.corrupted_sectors.insert(SectorIndex(sector));
+        }
         let member = self.get_member_mut(id).0;
         let offset = sector as usize * cell_bytes;
         let flip_bit = |cell: &mut [u8], bit: usize| cell[bit / 8 % cell_bytes] ^= 1 << (bit % 8);
@@ -336,7 +341,10 @@ impl Cluster {
                 cells.for_each(|(_, cell)| flip_bit(cell, bit));
             }
             Corruption::FlipBitAndRetag(bit) => member.flip_bit_and_retag(SectorIndex(sector), bit),
-            Corruption::FlipHeaderBit(bit) => member.flip_header_bit(SectorIndex(sector), bit),
+            Corruption::FlipHeaderBit(bit) => member.flip_header_bit(SectorIndex(sector), bit, true),
+            Corruption::FlipUncheckedHeaderBit(bit) => {
+                member.flip_header_bit(SectorIndex(sector), bit, false)
+            }
             Corruption::ReplaceLog(replacement) => {
                 let cells = member.iter_log_cells_mut().filter(|(other, _)| other.0 == sector);
                 cells.for_each(|(_, cell)| cell.copy_from_slice(&replacement));

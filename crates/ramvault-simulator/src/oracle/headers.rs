@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ramvault_codec::EncryptedHeader;
-use ramvault_protocol::{HeldShard, NodeKey, ShardLocation};
+use ramvault_protocol::{HeldShard, NodeKey, SectorIndex, ShardLocation};
 
 use super::log::SectorWrite;
 
@@ -11,8 +10,8 @@ use super::log::SectorWrite;
 pub struct HeaderOracle {
     /// See `ClusterConfig::requires_headers`.
     pub is_required: bool,
-    /// The headers of the cells that have failed their tag checks.
-    pub(super) unverified_headers: BTreeSet<EncryptedHeader>,
+    /// The sectors of which the host has changed a header.
+    pub corrupted_sectors: BTreeSet<SectorIndex>,
 }
 
 impl HeaderOracle {
@@ -26,13 +25,12 @@ impl HeaderOracle {
         write: &SectorWrite,
     ) {
         let HeldShard { location, sector, version, header, .. } = held;
-        let is_optional = may_be_missing || !self.is_required;
-        // Only the signer can tell a corrupt header from the intact one of a corrupt cell.
-        let may_be_copied = |header| exceeds_fault_limit && self.unverified_headers.contains(header);
+        let may_be_lost = exceeds_fault_limit && self.corrupted_sectors.contains(&sector);
+        let is_optional = may_be_missing || may_be_lost || !self.is_required;
         assert!(
             location != ShardLocation::Table
                 || header == write.header.as_ref()
-                || header.map_or(is_optional, may_be_copied),
+                || (header.is_none() && is_optional),
             "integrity: {key:?} has header {header:?} for sector {sector} version {version}, expected {:?}",
             write.header
         );

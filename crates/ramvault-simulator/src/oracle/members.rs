@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ramvault_codec::{EncryptedHeader, Geometry};
+use ramvault_codec::Geometry;
 use ramvault_protocol::{
     HeldShard, Member, MemberStatus, NodeKey, PrefillKind, PrefillStage, Record, Role, SectorIndex, Segment,
     ShardLocation, Slot, SlotSet, Version,
@@ -188,7 +188,6 @@ impl ArrayOracle {
     fn scan_member(&mut self, index: usize, member: &Member) {
         let mut holdings = std::mem::take(&mut self.views[index].holdings);
         let (mut invalid_sectors, mut unerased_sectors) = (Vec::new(), Vec::new());
-        let mut unverified_headers = Vec::<EncryptedHeader>::new();
         holdings.clear();
         member.visit_shards(|held| {
             let HeldShard { location, sector, version, is_discard, .. } = held;
@@ -203,12 +202,10 @@ impl ArrayOracle {
                 });
             } else {
                 invalid_sectors.push(sector);
-                unverified_headers.extend(held.header);
                 let is_unerased = location != ShardLocation::Provisional && version > Version(0);
                 unerased_sectors.extend(is_unerased.then_some(sector));
             }
         });
-        self.headers.unverified_headers.extend(unverified_headers);
         let view = &mut self.views[index];
         (view.holdings, view.unerased_sectors) = (holdings, unerased_sectors);
         assert!(

@@ -138,7 +138,7 @@ fn a_tombstone_of_a_recovered_home_is_readable_while_a_further_member_is_dead() 
     assert_eq!(script.read(writer, SECTOR), Written(V2));
 }
 
-/// Two of the three copies that reach the laggard are equally corrupt, so no vote can find the right one.
+/// Every cell is damaged, and two of three headers are equally corrupt, so no vote could find the right one.
 fn catch_up_beside_corrupt_headers() -> Script {
     let mut script = start_script(Geometry::CACHE);
     let (writer, initial_members) = (script.writer, script.initial_members.clone());
@@ -160,7 +160,7 @@ fn catch_up_beside_corrupt_headers() -> Script {
 }
 
 #[test]
-fn a_corrupt_header_that_catch_up_has_copied_is_never_returned() {
+fn a_read_returns_the_intact_header_among_corrupt_ones() {
     let mut script = catch_up_beside_corrupt_headers();
     script.heal();
     script.writer = script.attach(0);
@@ -170,7 +170,6 @@ fn a_corrupt_header_that_catch_up_has_copied_is_never_returned() {
 
 /// `journal/bugs/catch-up-copied-a-corrupt-header.md`
 #[test]
-#[should_panic(expected = "the laggard has copied a corrupt header")]
 fn catch_up_stores_no_corrupt_header_under_a_valid_tag() {
     let mut script = catch_up_beside_corrupt_headers();
     let [intact_header, copied_header] = [11, 12].map(|slot| {
@@ -178,10 +177,7 @@ fn catch_up_stores_no_corrupt_header_under_a_valid_tag() {
         script.get_member_memory(member).copy_cell_anchor(SectorIndex(SECTOR)).1
     });
     assert!(intact_header.is_some());
-    assert!(
-        copied_header.is_none() || copied_header == intact_header,
-        "the laggard has copied a corrupt header"
-    );
+    assert_eq!(copied_header, intact_header, "the laggard has copied a corrupt header");
 }
 
 #[test]

@@ -491,7 +491,7 @@ fn catch_up_copies_no_corrupt_header_of_a_write_that_decodes_without_it() {
     cluster.write(writer, 0, 1);
     cluster.run_for(Duration::from_millis(50));
     cluster.kill(writer);
-    cluster.corrupt(holder, 0, Corruption::FlipHeaderBit(0));
+    cluster.corrupt(holder, 0, Corruption::FlipUncheckedHeaderBit(0));
     // The holder cannot repair its cell, and no decode happens without its answer.
     let silent_members = [members[4], members[5]];
     cluster.drop_messages(move |envelope| match envelope.get_kind() {
@@ -514,7 +514,7 @@ fn a_successor_does_not_copy_a_corrupt_header_from_the_log() {
     let isolation = cluster.isolate(&[successor]);
     cluster.write(writer, 0, 1);
     cluster.run_for(Duration::from_millis(50));
-    cluster.corrupt(incumbent, 0, Corruption::FlipHeaderBit(0));
+    cluster.corrupt(incumbent, 0, Corruption::FlipUncheckedHeaderBit(0));
     cluster.remove_rule(isolation);
     cluster.request_handover(incumbent, 0);
     cluster.wait_until("the successor votes", |cluster| cluster.get_status(successor).role == Role::Voter);

@@ -28,7 +28,7 @@ impl Member {
             for (sector, version) in scan.sectors.map(SectorIndex).zip(versions.as_chunks::<8>().0) {
                 labels.extend_from_slice(version);
                 if *version != [0; 8] {
-                    labels.extend_from_slice(self.storage.headers().get(sector).unwrap_or(&NO_HEADER));
+                    labels.extend_from_slice(self.storage.get_header(sector).unwrap_or(&NO_HEADER));
                 }
             }
         }

@@ -47,7 +47,7 @@ impl Member {
             }
             // A tombstone needs no body, so its read need not wait for a silent member.
             if kind == ReplyKind::Shards {
-                shards.set_header(index, self.storage.headers().get(sector));
+                shards.set_header(index, self.storage.get_header(sector));
             }
             // The proof does not cover the label.
             if has_shards && self.recovery.is_lost(sector) {

@@ -44,9 +44,10 @@ impl<'a> CellValue<'a> {
 const KIND_EMPTY: u8 = 1;
 const KIND_SHARD: u8 = 2;
 const KIND_MISSING: u8 = 3;
-const KIND_SHIFT: u32 = 56;
+const KIND_SHIFT: u32 = 50;
+pub(super) const COUNTER_BITS: u32 = KIND_SHIFT + 2;
 
-/// The number of tags that the member had computed, below the cell's kind in the top byte. No two cells share
+/// The number of tags that the member had computed, below the 2 bits of the cell's kind. No two cells share
 /// one, so it makes each nonce unique although a rollback repeats versions.
 ///
 /// The member keeps it outside the cell, so the tag of an old cell fails, and a zeroed cell is not unwritten.
@@ -55,7 +56,7 @@ pub(in crate::member) type CellCounter = u64;
 /// Zero, so that the counters of an empty table need no resident memory.
 pub(in crate::member) const UNWRITTEN_COUNTER: CellCounter = 0;
 /// Its kind does not exist, so every cell fails its check.
-pub(super) const INVALID_COUNTER: CellCounter = u64::MAX;
+pub(super) const INVALID_COUNTER: CellCounter = 1;
 
 /// What a tag binds a cell to, so that it is invalid anywhere else.
 #[derive(Clone, Copy)]
@@ -124,6 +125,8 @@ impl CellCodec {
         value: CellValue<'_>,
     ) -> (CellCounter, ShardTag) {
         self.tag_count += 1;
+        // At 100,000 tags per second, that takes 350 years.
+        assert!(self.tag_count < 1 << KIND_SHIFT, "tag_count {} overflows a cell's counter", self.tag_count);
         let kind = match value {
             CellValue::Empty => KIND_EMPTY,
             CellValue::Shard(_) => KIND_SHARD,

@@ -1,10 +1,11 @@
 //! The encrypted header of each sector's newest applied write. It outlasts the loss of the body.
 //!
 //! Like the cells' counters, it is in the enclave's own memory. The tag in a table's cell is masked with
-//! the header, so a corrupt header is found and repaired as a bad tag.
+//! the header, so a corrupt header is found and repaired as a bad tag. Only a checksum tells it from a corrupt shard.
 
 use ramvault_codec::EncryptedHeader;
 
+use super::cell::COUNTER_BITS;
 use crate::SectorIndex;
 use crate::message::HeaderCoverage;
 use crate::shard_batch::{NO_HEADER, filter_header};
@@ -14,6 +15,10 @@ const OMITTED_HEADER: EncryptedHeader = [u8::MAX; _];
 
 /// 2^64 divided by the golden ratio.
 const MASK_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// The largest prime that fits above a cell's counter.
+const CHECKSUM_MODULUS: u64 = 4093;
+const _: () = assert!(CHECKSUM_MODULUS <= 1 << (u64::BITS - COUNTER_BITS));
 
 pub(in crate::member) struct HeaderTable {
     /// Only a zeroed vector of bytes needs no resident memory.
@@ -34,8 +39,9 @@ impl HeaderTable {
         if self.omitted_count == 0 { HeaderCoverage::Complete } else { HeaderCoverage::Partial }
     }
 
+    /// Does not verify the checksum.
     #[inline]
-    pub fn get(&self, sector: SectorIndex) -> Option<&EncryptedHeader> {
+    pub(super) fn get(&self, sector: SectorIndex) -> Option<&EncryptedHeader> {
         filter_header(&self.as_slice()[sector.0 as usize]).filter(|&header| *header != OMITTED_HEADER)
     }
 
@@ -49,8 +55,16 @@ impl HeaderTable {
         })
     }
 
+    /// Every flip of one bit changes it. It is 0 for a sector that was never written.
     #[inline]
-    pub fn set(&mut self, sector: SectorIndex, header: Option<&EncryptedHeader>, has_shard: bool) {
+    pub(super) fn compute_checksum(&self, sector: SectorIndex) -> u64 {
+        let words = self.as_slice()[sector.0 as usize].as_chunks().0;
+        words.iter().fold(0, |sum: u64, &word| sum.rotate_left(13) ^ u64::from_le_bytes(word))
+            % CHECKSUM_MODULUS
+    }
+
+    #[inline]
+    pub(super) fn set(&mut self, sector: SectorIndex, header: Option<&EncryptedHeader>, has_shard: bool) {
         let stored = &mut self.bytes.as_chunks_mut().0[sector.0 as usize];
         self.omitted_count -= usize::from(*stored == OMITTED_HEADER);
         *stored = *header.unwrap_or(if has_shard { &OMITTED_HEADER } else { &NO_HEADER });

@@ -62,15 +62,15 @@ impl Member {
                     version: cell::peek_version(cell),
                     shard_index: get_shard_index(self.slot, is_spare),
                     bytes: value.and_then(CellValue::get_shard),
-                    header: storage.headers.get(sector).filter(|_| location == ShardLocation::Table),
+                    header: storage.get_header(sector).filter(|_| location == ShardLocation::Table),
                     is_discard: value == Some(CellValue::Empty),
                     is_valid: value.is_some(),
                 });
             };
         let table = storage.get_cells();
-        for (sector, &counter) in (0..).map(SectorIndex).zip(table.counters) {
+        for sector in (0..table.counters.len() as u32).map(SectorIndex) {
             let cell = table.get(sector);
-            if counter != cell::UNWRITTEN_COUNTER || !cell::has_zero_header(cell) {
+            if storage.counters.get(sector) != cell::UNWRITTEN_COUNTER || !cell::has_zero_header(cell) {
                 visit_cell(ShardLocation::Table, sector, false, cell, storage.read_primary(sector, cell));
             }
         }
@@ -121,7 +121,7 @@ impl Member {
 
     /// Returns the counter and the header that anchor the cell of `sector`. Only the enclave's hardware protects them.
     pub fn copy_cell_anchor(&self, sector: SectorIndex) -> (u64, Option<EncryptedHeader>) {
-        (self.storage.counters[sector.0 as usize], self.storage.headers.get(sector).copied())
+        (self.storage.counters.get(sector), self.storage.headers.get(sector).copied())
     }
 
     pub fn replace_cell_anchor(
@@ -129,15 +129,19 @@ impl Member {
         sector: SectorIndex,
         (counter, header): (u64, Option<EncryptedHeader>),
     ) {
-        self.storage.counters[sector.0 as usize] = counter;
+        self.storage.counters.set(sector, counter);
         self.storage.headers.set(sector, header.as_ref(), true);
+        self.storage.counters.set_header_checksum(sector, self.storage.headers.compute_checksum(sector));
     }
 
-    /// Has no effect on a sector without a header.
-    pub fn flip_header_bit(&mut self, sector: SectorIndex, bit: usize) {
+    /// Has no effect on a sector without a header. Unless `is_detectable`, the checksum changes too.
+    pub fn flip_header_bit(&mut self, sector: SectorIndex, bit: usize, is_detectable: bool) {
         let Some(mut header) = self.storage.headers.get(sector).copied() else { return };
         header[bit / 8 % size_of::<EncryptedHeader>()] ^= 1 << (bit % 8);
         self.storage.headers.set(sector, Some(&header), true);
+        if !is_detectable {
+            self.storage.counters.set_header_checksum(sector, self.storage.headers.compute_checksum(sector));
+        }
     }
 
     /// Forgets the header of `sector`, without a report that would make the signer write it again.

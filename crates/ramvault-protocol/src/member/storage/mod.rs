@@ -2,6 +2,7 @@
 
 mod cell;
 mod cell_block;
+mod counter_table;
 mod header_table;
 #[cfg(feature = "inspection")]
 mod inspection;
@@ -17,8 +18,9 @@ use ramvault_codec::{EncryptedHeader, Geometry, SecretBytes, wipe};
 
 pub use self::cell::CellLayout;
 pub(super) use self::cell::CellValue;
-use self::cell::{CellAddress, CellCodec, CellCounter, INVALID_COUNTER, LogCell, UNWRITTEN_COUNTER};
+use self::cell::{CellAddress, CellCodec, INVALID_COUNTER, LogCell, UNWRITTEN_COUNTER};
 use self::cell_block::CellBlock;
+use self::counter_table::CounterTable;
 use self::header_table::HeaderTable;
 #[cfg(feature = "inspection")]
 pub use self::inspection::{HeldShard, ShardLocation};
@@ -81,8 +83,7 @@ pub(super) struct Storage {
     cell_bytes: usize,
     codec: CellCodec,
     table: Box<dyn TableMemory>,
-    /// For each sector, the counter of the one cell that is valid in `table`.
-    counters: Vec<CellCounter>,
+    counters: CounterTable,
     labels: LabelTable,
     headers: HeaderTable,
     /// No cell of the table has a higher version.
@@ -138,7 +139,7 @@ impl Storage {
             cell_bytes: CellLayout::get_cell_bytes(geometry),
             codec: CellCodec::new(geometry, seed),
             table,
-            counters: vec![UNWRITTEN_COUNTER; sector_count as usize],
+            counters: CounterTable::new(sector_count),
             labels: LabelTable::new(geometry, sector_count),
             headers: HeaderTable::new(sector_count),
             newest_version: Version(0),
@@ -173,19 +174,27 @@ impl Storage {
         &self.headers
     }
 
+    /// Returns `None` for a corrupt header. A damaged cell still serves an intact one.
+    #[inline]
+    pub fn get_header(&self, sector: SectorIndex) -> Option<&EncryptedHeader> {
+        let is_intact = self.headers.compute_checksum(sector) == self.counters.get_header_checksum(sector);
+        self.headers.get(sector).filter(|_| is_intact)
+    }
+
     pub fn remove_spares_through(&mut self, stable: Version) {
         self.spares.remove_through(stable);
     }
 
     pub fn list_metadata_addresses(&self) -> [Range<usize>; 2] {
-        let (counters, headers) = (self.counters.as_ptr_range(), self.headers.as_slice().as_ptr_range());
+        let (counters, headers) =
+            (self.counters.as_slice().as_ptr_range(), self.headers.as_slice().as_ptr_range());
         [counters.start.addr()..counters.end.addr(), headers.start.addr()..headers.end.addr()]
     }
 
     pub fn get_cells(&self) -> Cells<'_> {
         Cells {
             bytes: (*self.table).as_ref(),
-            counters: &self.counters,
+            counters: self.counters.as_slice(),
             headers: self.headers.as_slice(),
             cell_bytes: self.cell_bytes,
         }
@@ -205,7 +214,7 @@ impl Storage {
     pub fn read_primary<'a>(&self, sector: SectorIndex, cell: &'a [u8]) -> Option<(Version, CellValue<'a>)> {
         self.codec.read(
             cell,
-            self.counters[sector.0 as usize],
+            self.counters.get(sector),
             get_primary_address(sector),
             self.headers.compute_tag_mask(sector),
         )
@@ -214,15 +223,14 @@ impl Storage {
     pub fn write_primary(&mut self, sector: SectorIndex, version: Version, value: CellValue<'_>) {
         let range = self.get_cell_range(sector);
         let cell = &mut (*self.table).as_mut()[range];
-        self.counters[sector.0 as usize] =
-            self.codec.write(cell, get_primary_address(sector), version, value);
+        self.counters.set(sector, self.codec.write(cell, get_primary_address(sector), version, value));
         self.toggle_tag_mask(sector);
     }
 
     /// Adds the header's mask to the tag of a written cell, or removes it.
     #[inline]
     fn toggle_tag_mask(&mut self, sector: SectorIndex) {
-        if !matches!(self.counters[sector.0 as usize], UNWRITTEN_COUNTER | INVALID_COUNTER) {
+        if !matches!(self.counters.get(sector), UNWRITTEN_COUNTER | INVALID_COUNTER) {
             let (tag_mask, cell) = (self.headers.compute_tag_mask(sector), self.get_cell_mut(sector));
             let tag = cell::mask_tag(cell, tag_mask);
             cell[CellLayout::TAG].copy_from_slice(&tag);
@@ -233,6 +241,7 @@ impl Storage {
     pub fn set_header(&mut self, sector: SectorIndex, header: Option<&EncryptedHeader>, has_shard: bool) {
         self.toggle_tag_mask(sector);
         self.headers.set(sector, header, has_shard);
+        self.counters.set_header_checksum(sector, self.headers.compute_checksum(sector));
         self.toggle_tag_mask(sector);
     }
 
@@ -316,7 +325,7 @@ impl Storage {
                 None if self.find_spare_version(sector) > Some(version) => return Outcome::Superseded,
                 None => {
                     // The cell may now lack this write, so it must stay invalid if the host undoes its change.
-                    self.counters[sector.0 as usize] = INVALID_COUNTER;
+                    self.counters.set(sector, INVALID_COUNTER);
                     self.remove_spare(sector);
                     wipe(self.get_cell_mut(sector));
                     return Outcome::BlockedByDamage;
@@ -370,7 +379,7 @@ impl Storage {
             let outcome = self.admit(primary.sector, version, primary.is_missing(), Origin::Log);
             if outcome.is_stored() {
                 primary.copy_to_table(self.get_cell_mut(primary.sector));
-                self.counters[primary.sector.0 as usize] = primary.counter;
+                self.counters.set(primary.sector, primary.counter);
                 self.toggle_tag_mask(primary.sector);
             } else if !outcome.is_logged() {
                 spares.remove(primary.sector);
@@ -429,7 +438,7 @@ impl Storage {
         if stored.is_none_or(|stored| stored == version) && self.labels.get_version(sector) <= Some(version) {
             // `header` may be from damaged cells, so it replaces none that a tag has verified.
             let own_header =
-                self.find_newer_version(sector, Version(0)).and(self.headers.get(sector).copied());
+                self.find_newer_version(sector, Version(0)).and(self.get_header(sector).copied());
             self.store_metadata(sector, version, label, own_header.as_ref().or(header), Outcome::Stored);
         }
     }
@@ -443,10 +452,9 @@ impl Storage {
 
     /// Records that the version of `sector` is not known, unless a write since the join has replaced it.
     pub fn invalidate_unwritten(&mut self, sector: SectorIndex) -> bool {
-        let counter = &mut self.counters[sector.0 as usize];
-        let is_unwritten = *counter == UNWRITTEN_COUNTER;
+        let is_unwritten = self.counters.get(sector) == UNWRITTEN_COUNTER;
         if is_unwritten {
-            *counter = INVALID_COUNTER;
+            self.counters.set(sector, INVALID_COUNTER);
             self.labels.mark_unknown(sector);
         }
         is_unwritten
@@ -461,7 +469,7 @@ impl Storage {
         self.remove_spare(sector);
         let cell = self.get_cell_mut(sector);
         wipe(cell);
-        self.counters[sector.0 as usize] = UNWRITTEN_COUNTER;
+        self.counters.set(sector, UNWRITTEN_COUNTER);
         self.invalidate_unwritten(sector)
     }
 
@@ -522,7 +530,7 @@ impl Storage {
             let checked = self.read_cell(sector, table.get(sector));
             shards.push(SectorShards {
                 content: checked.shards.content.truncate(prefix_bytes),
-                header: has_headers.then(|| self.headers.get(sector)).flatten(),
+                header: has_headers.then(|| self.get_header(sector)).flatten(),
                 ..checked.shards
             });
             if checked.has_bad_tag {
@@ -557,7 +565,7 @@ impl Storage {
             let cell = self.read_primary(spare.sector, self.get_cell(spare.sector));
             let primary = cell.filter(|&(stored, _)| stored == version).map(|(_, value)| value);
             let (checked_spare, header) =
-                (self.codec.read_log_cell(spare, true, version), self.headers.get(spare.sector));
+                (self.codec.read_log_cell(spare, true, version), self.get_header(spare.sector));
             combine_cells(spare.sector, version, primary, checked_spare, header).restore_discard(spare)
         });
         let provisional = self.provisional.range(after.next()..).flat_map(move |(&version, entry)| {

@@ -2,7 +2,6 @@
 
 use ramvault_codec::EncryptedHeader;
 
-use super::cell::CellCounter;
 use crate::SectorIndex;
 use crate::prefetch::{Access, prefetch_range};
 
@@ -18,7 +17,7 @@ impl<T: AsRef<[u8]> + AsMut<[u8]> + Send> TableMemory for T {}
 #[derive(Clone, Copy)]
 pub(in crate::member) struct Cells<'a> {
     pub bytes: &'a [u8],
-    pub counters: &'a [CellCounter],
+    pub counters: &'a [u64],
     pub headers: &'a [EncryptedHeader],
     pub cell_bytes: usize,
 }
