@@ -111,3 +111,19 @@ A model that had not written them judged each exemption that came with the major
 | A signer of version 5 may report a recoverable array as lost | Kept. That release has no other state for it |
 
 Two expectations were too strict. A swapped successor may still be repairing a header, and the simulated host must not kill a promised candidate whose domain is full.
+
+## Checks that were tightened later
+
+| check | it accepted | it now requires |
+|---|---|---|
+| Survival beyond the fault limit | Any loss of a sector that had ever been corrupt | A corruption counts like a loss: a version that still decodes after it must keep enough shards |
+| Agreement on records | A record without the fields of protocol version 6 at any writer | That this writer has been sent that copy |
+| Increments | The omission of any sector whose version is older than the parent | Each sector that the same signer has restored between the two snapshots |
+| [Headers](bugs/catch-up-copied-a-corrupt-header.md) | A corrupt cell's header, beyond the fault limit | The right header, or none |
+| [Retained tables](bugs/oracle-misjudged-retained-tables.md) | Old shards below any `stable` | That `stable` has not passed the slot's `join_start` |
+
+The first form of the new survival check failed 10 of 8,000 seeds, all by its own fault. It counted spares that `stable` then rightly erased: beside corrupt cells that no member had noticed, and where only the spare was intact.
+
+No random run had a snapshot, a restore and an increment in that order. So the final check now takes a snapshot before its offer and an increment after it, if a sector may be lost. That checks a restored sector in 11 of 4,000 volume runs with majority seals.
+
+Five seeds with a signer of protocol version 5 had assertions on their paths, which the next change of the protocol broke. A test now searches for such runs. In a plain sweep, 4 of 5,000 seeds with majority seals had both such a signer and an upgrade, so it chooses the faults.

@@ -41,10 +41,13 @@ struct Run {
 /// Returns the counts of what the run reached. Panics on a violation. The same seed, options and
 /// build give the same run.
 pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
+    let mut random = Random::new(seed);
+    run_scenario(Scenario::draw(&mut random, options.level, options.fault_limit), random, options)
+}
+
+fn run_scenario(scenario: Scenario, mut random: Random, options: RunOptions) -> Coverage {
     // A run that panicked on this thread has left its counts.
     drop(take_cap_hit_counts());
-    let mut random = Random::new(seed);
-    let scenario = Scenario::draw(&mut random, options.level, options.fault_limit);
     let mut cluster = Cluster::new(ClusterConfig { trace: options.trace, ..scenario.cluster.clone() });
     cluster.trace(format_args!("{scenario:?}"));
     cluster.enable_sessions();
@@ -278,6 +281,46 @@ mod tests {
     use ramvault_protocol::{ArrayCommand, ArrayEvent};
 
     use super::*;
+
+    /// Runs volumes with majority seals until one run has all of `paths`. Few seeds of a sweep have them, and any change
+    /// of the protocol shifts a single seed's schedule.
+    fn search_volume_runs(paths: &[&str], configure: impl Fn(&mut Scenario)) {
+        let has_paths = |seed| {
+            let mut random = Random::new(seed);
+            let mut scenario = Scenario::draw(&mut random, Some(Level::Volume), Some(FaultLimit::Majority));
+            configure(&mut scenario);
+            let coverage = run_scenario(scenario, random, RunOptions::default());
+            paths.iter().all(|path| coverage.iter().any(|(name, count)| name == *path && count > 0))
+        };
+        assert!((0..10_000).any(has_paths), "no run has all of {paths:?}");
+    }
+
+    #[test]
+    fn volumes_of_version_5_signers_recover_through_an_upgrade_and_a_majority_seal() {
+        for seal_path in ["home_majority_seals", "cache_majority_seals"] {
+            search_volume_runs(
+                &["version_5_writers", "format_upgrades", "recovered_runs", seal_path],
+                |scenario| {
+                    let cluster = &mut scenario.cluster;
+                    (cluster.initial_release, cluster.version_5_writer_probability) =
+                        (FIRST_RELEASE + 1, 0.5);
+                    cluster.version_5_slots = Default::default();
+                    scenario.fault_weights = vec![
+                        (Fault::RaiseMinRelease, 10),
+                        (Fault::CrashSigner, 2),
+                        (Fault::BlockKinds, 2),
+                        (Fault::LoseMembers, 2),
+                        (Fault::Recover, 2),
+                    ];
+                },
+            );
+        }
+    }
+
+    #[test]
+    fn the_oracle_finds_a_restored_sector_in_an_increment() {
+        search_volume_runs(&["restored_items"], |_| {});
+    }
 
     /// Its array has no majority seal, so two losses are final.
     fn create_format_5_cluster() -> Cluster {

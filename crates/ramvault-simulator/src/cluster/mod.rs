@@ -336,6 +336,9 @@ impl Cluster {
             "{} -> {} @{} {:?}",
             self.nodes[from.0], self.nodes[to.0], message.segment, message.body
         ));
+        if let (Body::Record(record), None) = (&message.body, self.get_slot(to)) {
+            self.arrays[self.nodes[to.0].array].oracle.observe_record_delivery(to.get_key(), record);
+        }
         let (peer, sender_slot) = (self.nodes[from.0].peer, self.nodes[from.0].get_slot());
         let node = &mut self.nodes[to.0];
         let now = node.clock.get_time(self.now);

@@ -17,6 +17,7 @@ struct Holding {
     sector: SectorIndex,
     version: Version,
     has_shard: bool,
+    is_spare: bool,
     is_discard: bool,
 }
 
@@ -141,6 +142,7 @@ impl ArrayOracle {
         view.corruption_versions.insert(sector, self.highest_sent_version);
         self.has_corruption = true;
         self.survival.corrupted_sectors.insert(sector);
+        self.survival.newly_corrupted_sectors.insert(sector);
     }
 
     /// Without `may_store_shards`, the memory is scanned only if the member's status has changed.
@@ -198,6 +200,7 @@ impl ArrayOracle {
                     sector,
                     version,
                     has_shard: held.bytes.is_some(),
+                    is_spare: held.shard_index >= self.geometry.slot_count(),
                     is_discard,
                 });
             } else {
@@ -574,9 +577,12 @@ impl ArrayOracle {
         view: &MemberView,
         sector: SectorIndex,
         version: Version,
+        counts_spares: bool,
     ) -> usize {
         self.iter_retained_shards(view)
-            .filter(|held| (held.sector, held.version) == (sector, version))
+            .filter(|held| {
+                (held.sector, held.version) == (sector, version) && (counts_spares || !held.is_spare)
+            })
             .count()
     }
 

@@ -69,6 +69,8 @@ pub(super) struct ArrayOracle {
     exited_keys: BTreeSet<NodeKey>,
     /// The nodes that have only sessions of protocol version 5.
     pub version_5_keys: BTreeSet<NodeKey>,
+    /// Each node that has been sent the record of a segment as protocol version 5 encodes it.
+    version_5_record_holders: BTreeSet<(NodeKey, Segment)>,
     /// Whether the host has ever begun to replace a live member as if it were dead.
     has_false_death: bool,
     has_reported_loss: bool,
@@ -104,6 +106,7 @@ impl ArrayOracle {
             survival: Survival::default(),
             exited_keys: BTreeSet::new(),
             version_5_keys: BTreeSet::new(),
+            version_5_record_holders: BTreeSet::new(),
             has_false_death: false,
             has_reported_loss: false,
             domains: BTreeMap::new(),
@@ -170,7 +173,7 @@ impl ArrayOracle {
                 let copy = convert_message(&Message { segment, body: Body::Record(known.clone()) }, 5);
                 // In format 5, an enclave of version 5 can pass a record on without its domains.
                 (self.version_5_keys.contains(&holder)
-                    || self.writers.contains_key(&holder)
+                    || self.version_5_record_holders.contains(&(holder, segment))
                     || (known.format == ramvault_protocol::RecordFormat::V5
                         && !self.version_5_keys.is_empty()))
                     && matches!(copy, Some(Message { body: Body::Record(copy), .. }) if copy == *record)
@@ -297,6 +300,13 @@ impl ArrayOracle {
                 self.replaced_answer_count += u64::from(self.get_record().find_slot(sender).is_none());
             }
             _ => {}
+        }
+    }
+
+    /// Call it before `writer` gets `record`, which a session of protocol version 5 may have converted.
+    pub fn observe_record_delivery(&mut self, writer: NodeKey, record: &Record) {
+        if self.records.get(record.segment.0 as usize).is_some_and(|known| **known != *record) {
+            self.version_5_record_holders.insert((writer, record.segment));
         }
     }
 

@@ -1,6 +1,6 @@
 //! What must survive more than `loss_tolerance` losses: each version that the remaining voters could decode.
 //!
-//! Only a loss or a commit can mark a version as undecodable. So shards that the protocol erases later excuse nothing.
+//! Only a loss, a corruption or a commit can mark a version as undecodable. So shards that the protocol erases later excuse nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +19,8 @@ pub(super) struct Survival {
     undecodable_writes: BTreeSet<(SectorIndex, Version)>,
     /// The sectors of which the host has ever changed a cell. Only the limit of `loss_tolerance` covers them.
     pub corrupted_sectors: BTreeSet<SectorIndex>,
+    /// Those of them that it has changed since the last check.
+    pub newly_corrupted_sectors: BTreeSet<SectorIndex>,
 }
 
 impl ArrayOracle {
@@ -57,6 +59,7 @@ impl ArrayOracle {
 
     /// Covers the versions that `check_durability` exempts.
     pub(super) fn check_survival(&mut self) {
+        let newly_corrupted_sectors = std::mem::take(&mut self.survival.newly_corrupted_sectors);
         if self.exempt_versions.is_empty() {
             return;
         }
@@ -74,15 +77,16 @@ impl ArrayOracle {
             }
             let is_new_version = self.survival.checked_versions.insert(sector, version) != Some(version);
             let data_count = self.geometry.data_count();
-            if self.is_corrupted(sector)
-                || ((has_new_loss || is_new_version)
-                    && self.count_surviving_shards(sector, version) < data_count)
+            if (has_new_loss || is_new_version || newly_corrupted_sectors.contains(&sector))
+                && self.count_surviving_shards(sector, version) < data_count
             {
                 self.survival.undecodable_writes.insert((sector, version));
                 continue;
             }
-            let shard_count: usize =
-                self.iter_listed_views().map(|view| self.count_retained_shards(view, sector, version)).sum();
+            let shard_count: usize = self
+                .iter_listed_views()
+                .map(|view| self.count_retained_shards(view, sector, version, true))
+                .sum();
             assert!(
                 shard_count >= data_count,
                 "survival: version {version} of sector {sector} was decodable after the last loss, and has {shard_count} shards now"
@@ -101,14 +105,15 @@ impl ArrayOracle {
             let join_segment = self.get_record().slots[view.slot.index()].join_segment;
             !view.is_alive && view.get_applied() < version && join_segment <= oldest_segment
         };
-        let keeps_spares = self.missing_slots.len() <= self.geometry.loss_tolerance()
-            || (version > self.stable && views.any(blocks_stable));
+        // A joiner ends that block, and an unnoticed corrupt cell keeps no spare.
+        let keeps_spares = self.find_faulty_slots(sector).len() <= self.geometry.loss_tolerance()
+            || (version > self.stable && !self.is_corrupted(sector) && views.any(blocks_stable));
         let count_shards = |view: &MemberView| {
             // A member that has missed two records cannot tell which of its provisional entries committed.
             if view.status.record.segment.next() < self.get_record().segment && view.status.commit < version {
                 return 0;
             }
-            self.count_retained_shards(view, sector, version).min(1 + usize::from(keeps_spares))
+            self.count_retained_shards(view, sector, version, keeps_spares)
         };
         self.iter_voters().filter(|view| !self.missing_slots.contains(view.slot)).map(count_shards).sum()
     }

@@ -18,8 +18,8 @@ use super::{Redundancy, VolumeWorkload};
 use crate::Cluster;
 use crate::random::Random;
 
-/// A sweep also counts `lost_items`, `earlier_items` and `restored_copies`. It has only a few of each, so scripted tests
-/// require them.
+/// A sweep also counts `lost_items`, `earlier_items`, `restored_copies` and `restored_items`. It has only a few of each,
+/// so other tests require them.
 pub(super) const COVERAGE_NAMES: [&str; 6] = [
     "full_scans",
     "incremental_scans",
@@ -48,6 +48,8 @@ struct Scan {
     items: BTreeMap<u64, ScanValue>,
     /// The second items of a partial scan: the committed values beneath open writes.
     earlier_items: BTreeMap<u64, ScanValue>,
+    /// Its signer's `SignerBackups::restores` when it was requested.
+    restores: Vec<(u64, VolumeVersion)>,
     is_partial: bool,
     has_open_call: bool,
     is_complete: bool,
@@ -59,6 +61,29 @@ pub(super) struct SignerBackups {
     open_snapshots: Vec<SnapshotId>,
     /// The version below which this signer has reported each sector erased.
     pub erased_below: BTreeMap<u64, VolumeVersion>,
+    /// Each sector that this signer has restored, with the version of a snapshot that had started before that offer.
+    restores: Vec<(u64, VolumeVersion)>,
+}
+
+struct Offer {
+    copies: Vec<(u64, SectorValue)>,
+    /// The sectors that it has restored, or may have while it has no result. An increment may have them under an old
+    /// version.
+    restored_sectors: BTreeSet<u64>,
+    /// The last snapshot that its signer or a predecessor had started before it.
+    snapshot_version: Option<VolumeVersion>,
+}
+
+/// The first steps of the final check.
+#[derive(Clone, Copy)]
+enum FinalOffer {
+    Due,
+    /// The offer follows this snapshot.
+    AwaitingBase(SnapshotId),
+    /// An increment since the snapshot of this version follows the offer.
+    AwaitingOffer(VolumeVersion),
+    AwaitingIncrement(SnapshotId, VolumeVersion),
+    Finished,
 }
 
 /// It has its own random numbers, so that a run without backups does not depend on this code.
@@ -68,13 +93,10 @@ pub(super) struct Backups {
     probability: f64,
     /// By `SnapshotId`.
     scans: Vec<Scan>,
-    offers: Vec<Vec<(u64, SectorValue)>>,
+    offers: Vec<Offer>,
     /// By sector and version, each with the array of its first write.
     sent_values: BTreeMap<(u64, VolumeVersion), (usize, SectorValue)>,
-    /// By offer: the sectors that it has restored, or may have while it has no result. An increment may have them
-    /// under an old version.
-    restored_sectors: Vec<BTreeSet<u64>>,
-    has_final_offer: bool,
+    final_offer: FinalOffer,
     /// The scan of the final check.
     final_snapshot: Option<SnapshotId>,
 }
@@ -90,8 +112,7 @@ impl Backups {
             scans: Vec::new(),
             offers: Vec::new(),
             sent_values: BTreeMap::new(),
-            restored_sectors: Vec::new(),
-            has_final_offer: false,
+            final_offer: FinalOffer::Due,
             final_snapshot: None,
         }
     }
@@ -164,7 +185,8 @@ impl VolumeWorkload {
 
     fn start_snapshot(&mut self, cluster: &mut Cluster, index: usize, is_partial: bool) -> SnapshotId {
         let id = self.backups.scans.len() as SnapshotId;
-        self.backups.scans.push(Scan { floors: self.history.get_floors(), is_partial, ..Scan::default() });
+        let (floors, restores) = (self.history.get_floors(), self.signers[index].backups.restores.clone());
+        self.backups.scans.push(Scan { floors, restores, is_partial, ..Scan::default() });
         self.signers[index].backups.open_snapshots.push(id);
         let command = if is_partial { SnapshotCommand::StartPartial } else { SnapshotCommand::Start };
         self.submit_command(cluster, index, id, command);
@@ -187,13 +209,23 @@ impl VolumeWorkload {
             let versions = self.backups.scans.iter().filter_map(|scan| scan.version);
             let versions = Vec::from_iter(versions.filter(|&earlier| earlier <= version));
             let since = self.backups.random.draw_bool(0.6).then(|| self.backups.random.choose(&versions));
-            self.backups.scans[id as usize].since = Some(since.unwrap_or_default());
-            if let Some(since) = since {
-                let command = SnapshotCommand::SelectChanges { since, extra_sectors: Vec::new() };
-                self.submit_command(cluster, index, id, command);
-            }
+            self.select_changes(cluster, index, id, since);
         }
         self.submit_command(cluster, index, id, SnapshotCommand::ReadBatch);
+    }
+
+    fn select_changes(
+        &mut self,
+        cluster: &mut Cluster,
+        index: usize,
+        id: SnapshotId,
+        since: Option<VolumeVersion>,
+    ) {
+        self.backups.scans[id as usize].since = Some(since.unwrap_or_default());
+        if let Some(since) = since {
+            let command = SnapshotCommand::SelectChanges { since, extra_sectors: Vec::new() };
+            self.submit_command(cluster, index, id, command);
+        }
     }
 
     /// Offers any subset of all values that the sectors ever had.
@@ -206,8 +238,11 @@ impl VolumeWorkload {
         let mode = random.choose(&[OfferMode::DryRun, OfferMode::Restore, OfferMode::Restore]);
         let request = BackupRequest::Offer { offer_index: self.backups.offers.len() };
         let restorable_copies = copies.iter().filter(|_| mode == OfferMode::Restore);
-        self.backups.restored_sectors.push(restorable_copies.map(|&(sector, _)| sector).collect());
-        self.backups.offers.push(copies.clone());
+        let restored_sectors = restorable_copies.map(|&(sector, _)| sector).collect();
+        let versions = self.backups.scans.iter().filter_map(|scan| scan.version);
+        let snapshot_version =
+            versions.filter(|version| Some(version.epoch) <= self.signers[index].epoch).max();
+        self.backups.offers.push(Offer { copies: copies.clone(), restored_sectors, snapshot_version });
         self.submit(cluster, index, Operation::OfferCopies { copies, mode }, Request::Backup(request));
     }
 
@@ -223,7 +258,7 @@ impl VolumeWorkload {
         let id = match (request, &result) {
             (BackupRequest::Snapshot(id), _) => id,
             (BackupRequest::Offer { offer_index }, Ok(Outcome::Offered(outcomes))) => {
-                return self.check_offer(offer_index, outcomes, &start.floors);
+                return self.check_offer(index, offer_index, outcomes, &start.floors);
             }
             _ => return,
         };
@@ -308,13 +343,17 @@ impl VolumeWorkload {
     }
 
     /// Every later read is checked too, so a wrongly restored copy also fails there.
-    fn check_offer(&mut self, offer_index: usize, outcomes: &[CopyOutcome], floors: &Floors) {
-        let results = self.backups.offers[offer_index].iter().zip(outcomes);
+    fn check_offer(&mut self, index: usize, offer_index: usize, outcomes: &[CopyOutcome], floors: &Floors) {
+        let offer = &mut self.backups.offers[offer_index];
+        let results = offer.copies.iter().zip(outcomes);
         let restored = BTreeSet::from_iter(
             results.filter(|(_, outcome)| **outcome == CopyOutcome::Restored).map(|(copy, _)| copy.0),
         );
-        self.backups.restored_sectors[offer_index].retain(|sector| restored.contains(sector));
-        for ((sector, copy), &outcome) in self.backups.offers[offer_index].iter().zip(outcomes) {
+        offer.restored_sectors.retain(|sector| restored.contains(sector));
+        let restores =
+            offer.restored_sectors.iter().filter_map(|&sector| Some((sector, offer.snapshot_version?)));
+        self.signers[index].backups.restores.extend(restores);
+        for ((sector, copy), &outcome) in offer.copies.iter().zip(outcomes) {
             let floor = floors[*sector as usize];
             assert!(
                 copy.version >= floor || !matches!(outcome, CopyOutcome::Current | CopyOutcome::Restored),
@@ -327,15 +366,54 @@ impl VolumeWorkload {
         }
     }
 
-    /// Starts the final check with one offer, which finds the losses of the whole run. Returns whether it did so now.
-    pub(super) fn start_final_offer(&mut self, cluster: &mut Cluster, index: usize) -> bool {
-        let is_due =
-            self.backups.probability > 0.0 && !std::mem::replace(&mut self.backups.has_final_offer, true);
-        if is_due {
-            self.offer_copies(cluster, index);
-            self.drain_signer(cluster, index);
-        }
-        is_due
+    /// Starts the final check with one offer, which finds the losses of the whole run. If there may be any, a snapshot
+    /// precedes it, and an increment follows. Returns true until those have ended or failed.
+    pub(super) fn advance_final_offer(&mut self, cluster: &mut Cluster, index: usize) -> bool {
+        let is_open = |id| self.signers[index].backups.open_snapshots.contains(&id);
+        self.backups.final_offer = match self.backups.final_offer {
+            FinalOffer::Finished => return false,
+            FinalOffer::Due if self.backups.probability == 0.0 => return false,
+            FinalOffer::Due
+                if (0..cluster.get_array_count())
+                    .any(|array| cluster.get_oracle(array).may_have_lost_any()) =>
+            {
+                let open_snapshots = self.signers[index].backups.open_snapshots.clone();
+                open_snapshots.into_iter().for_each(|id| self.release_snapshot(cluster, index, id));
+                FinalOffer::AwaitingBase(self.start_snapshot(cluster, index, true))
+            }
+            FinalOffer::AwaitingBase(id) | FinalOffer::AwaitingIncrement(id, _)
+                if is_open(id) && self.backups.scans[id as usize].has_open_call =>
+            {
+                return true;
+            }
+            FinalOffer::AwaitingBase(id)
+                if is_open(id)
+                    && let Some(since) = self.backups.scans[id as usize].version =>
+            {
+                self.release_snapshot(cluster, index, id);
+                self.offer_copies(cluster, index);
+                FinalOffer::AwaitingOffer(since)
+            }
+            FinalOffer::Due | FinalOffer::AwaitingBase(_) => {
+                self.offer_copies(cluster, index);
+                FinalOffer::Finished
+            }
+            FinalOffer::AwaitingOffer(since) => {
+                FinalOffer::AwaitingIncrement(self.start_snapshot(cluster, index, true), since)
+            }
+            FinalOffer::AwaitingIncrement(id, since)
+                if is_open(id) && self.backups.scans[id as usize].version.is_some() =>
+            {
+                if self.backups.scans[id as usize].since.is_none() {
+                    self.select_changes(cluster, index, id, Some(since));
+                }
+                self.read_batch(cluster, index, id);
+                FinalOffer::AwaitingIncrement(id, since)
+            }
+            FinalOffer::AwaitingIncrement(..) => FinalOffer::Finished,
+        };
+        self.drain_signer(cluster, index);
+        true
     }
 
     /// Returns whether signer `index` has scanned a snapshot to its end, in a run with backups and without an outage.
@@ -357,7 +435,7 @@ impl VolumeWorkload {
     }
 
     /// Call at the end of the run, so that a write below a snapshot's version that commits late fails the check too.
-    pub(super) fn check_scans(&self, cluster: &Cluster) {
+    pub(super) fn check_scans(&mut self, cluster: &Cluster) {
         let values = self.backups.list_committed_values(cluster);
         for scan in &self.backups.scans {
             let (Some(version), Some(since)) = (scan.version, scan.since) else { continue };
@@ -379,15 +457,19 @@ impl VolumeWorkload {
                 let last_write =
                     values.range((sector, VolumeVersion::UNWRITTEN)..(sector, version)).next_back();
                 let expected = last_write.map_or(SectorValue::UNWRITTEN, |(_, value)| value.clone());
+                let is_restored = scan.restores.iter().any(|&(other, base)| other == sector && since <= base);
+                if is_restored && expected.version < since && scan.is_complete {
+                    self.coverage.add("restored_items", 1);
+                }
                 let is_correct = match scan.items.get(&sector) {
                     Some(ScanValue::Stored(actual)) => {
                         *actual == expected
                             && (expected.version >= since
                                 || self
                                     .backups
-                                    .restored_sectors
+                                    .offers
                                     .iter()
-                                    .any(|sectors| sectors.contains(&sector)))
+                                    .any(|offer| offer.restored_sectors.contains(&sector)))
                     }
                     Some(ScanValue::Lost(lost)) => lost.is_none_or(|lost| lost == expected.version),
                     Some(ScanValue::Erased) => expected.content.get_body().is_some(),
@@ -400,7 +482,7 @@ impl VolumeWorkload {
                             .range((sector, version)..(sector + 1, VolumeVersion::UNWRITTEN));
                         scan.is_partial || cluster.has_exceeded_limit(home) || later_writes.next().is_some()
                     }
-                    None => !scan.is_complete || expected.version < since,
+                    None => !scan.is_complete || (expected.version < since && !is_restored),
                 };
                 assert!(
                     is_correct,

@@ -372,7 +372,7 @@ impl Workload for VolumeWorkload {
             self.start_signer(cluster);
             return Some("a signer attaches");
         };
-        if self.start_final_offer(cluster, index) {
+        if self.advance_final_offer(cluster, index) {
             return Some("an offer of copies ends");
         }
         // One operation at a time. A refused one is repeated, because its limits can be very small.
