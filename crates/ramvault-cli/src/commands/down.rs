@@ -49,25 +49,34 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         "{shown_path} has no cluster"
     );
     let is_local = !deployment_path.exists() || Deployment::load(&deployment_path)?.local;
-    let mut is_lost = false;
-    if let Some(path) = &arguments.lost_key_path {
-        let key = load_volume_key(path).context("invalid --lost")?;
-        is_lost = check_replaceable_volume(&directory, key).context("nothing was erased")?;
-    }
+    let lost_key =
+        arguments.lost_key_path.as_deref().map(load_volume_key).transpose().context("invalid --lost")?;
+    let check_lost_volume = || {
+        lost_key
+            .map_or(Ok(false), |key| check_replaceable_volume(&directory, key))
+            .context("nothing was erased")
+    };
     let (scope, warning) = match arguments.volume {
         Some(name) => (EraseScope::Volume(name.clone()), format!("this erases all data of volume {name}")),
         None if arguments.all => {
             (EraseScope::AllVolumes, format!("this erases every volume on the hosts of {shown_path}"))
         }
         None => (
-            if is_lost { EraseScope::LostVolume } else { EraseScope::DirectoryVolume },
+            EraseScope::DirectoryVolume,
             format!("stopping the volume in {shown_path} erases all of its data"),
         ),
     };
     if !arguments.yes && (!is_local || std::io::stdin().is_terminal()) {
+        check_lost_volume()?;
         confirm_action(&warning)?;
     }
     let _lock = is_local.then(|| directory.lock_local_cluster()).transpose()?;
+    // During the question, a restore may have replaced the volume.
+    let is_lost = check_lost_volume()?;
+    let scope = match scope {
+        EraseScope::DirectoryVolume if is_lost => EraseScope::LostVolume,
+        scope => scope,
+    };
     match Cluster::erase(&directory, &scope, arguments.force || is_lost)? {
         Erasure::Deployment => println!("stopped; the volume is erased"),
         Erasure::Volume { remaining_count } => println!(

@@ -142,14 +142,17 @@ fn restore_every_sector(
     let newest = &reader.get_chain().get_newest().manifest;
     let source = arguments.attach.cluster.open().ok();
     let clusters = Vec::from_iter(source.iter().chain([target]));
-    if arguments.attach.force {
-        // A status refreshes the layout, and so the release.
-        clusters.iter().for_each(|cluster| drop(cluster.get_status()));
-    } else {
+    let check_source = || {
+        if arguments.attach.force {
+            // A status refreshes the layout, and so the release.
+            clusters.iter().for_each(|cluster| drop(cluster.get_status()));
+            return Ok(());
+        }
         let is_migrated =
             find_source_summary(arguments, key, target)?.is_some_and(|source| source.is_migrated);
-        check_no_copy_serves(&clusters, key.volume_id, is_migrated, target_credential.compute_volume_id())?;
-    }
+        check_no_copy_serves(&clusters, key.volume_id, is_migrated, target_credential.compute_volume_id())
+    };
+    check_source()?;
     check_target_release(arguments, key, (target, target_credential))?;
     if !arguments.yes {
         confirm_action(&format!(
@@ -159,6 +162,8 @@ fn restore_every_sector(
         ))?;
     }
     verify_parts(reader)?;
+    // During the question and the verification, the volume or a copy may have come back.
+    check_source()?;
     // A status refreshes the addresses.
     target.get_status();
     let spec = RestoreSpec {

@@ -1,6 +1,7 @@
 //! The checks of `down --lost`, `create --restore-from` and `restore` around a volume that is replaced.
 
-use std::process::Output;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::process::{Command, Output, Stdio};
 
 use ramvault_host::ArrayState;
 
@@ -151,6 +152,33 @@ fn a_credential_without_a_layout_names_the_interrupted_create() {
     assert_refusal(run_down(&["--lost", &key_path]), "erase it with `ramvault down --force`");
     assert_success(run_down(&["--force"]));
     assert_success(run_down(&["--lost", &key_path]));
+}
+
+#[test]
+fn a_volume_that_is_restored_during_the_question_is_not_erased() {
+    let cluster = TestCluster::start_with(&SHAPE);
+    let (store, key_path) = back_up_volume(&cluster);
+    assert_success(cluster.run(&["down", "--yes"]));
+    assert_success(run_up(&cluster, &["--restore-from", &key_path]));
+    let (program, directory) = (crate::support::get_ramvault_path(), get_directory(&cluster));
+    // The command asks only on a terminal.
+    let mut down = Command::new("script")
+        .args(["--quiet", "--return", "--log-out=/dev/null", "--command"])
+        .arg(format!("'{program}' down --dir '{directory}' --lost '{key_path}'"))
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let (mut output, mut question) = (BufReader::new(down.stdout.take().unwrap()), Vec::new());
+    output.read_until(b']', &mut question).unwrap();
+    assert!(question.ends_with(b"[y/N]"), "{}", String::from_utf8_lossy(&question));
+
+    store.restore(&["--volume-key", &key_path, "--to", directory, "--yes"]);
+    down.stdin.as_mut().unwrap().write_all(b"y\n").unwrap();
+    let mut text = String::new();
+    output.read_to_string(&mut text).unwrap();
+    assert!(!down.wait().unwrap().success() && text.contains("has already activated"), "{text}");
+    assert!(cluster.directory().join("credential").exists());
 }
 
 #[test]
