@@ -6,10 +6,16 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ramvault_protocol::Timestamp;
 
-use crate::{Location, MESSAGE_LIFETIME, Orders, Plan, SlotActivity, SlotId, Stage, StandbyOrder};
+use crate::{
+    CONTROLLER_COUNT, Location, MESSAGE_LIFETIME, Orders, Plan, SlotActivity, SlotId, Stage, StandbyOrder,
+};
+
+/// After this long without orders, a host also reports to the next backup controllers. It covers two reconnections.
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A slot that occupies one of this host's standbys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +49,12 @@ pub struct HostAgent {
     /// The slots that `plan` gives this host.
     own_slots: BTreeSet<SlotId>,
     activations: Activations,
+    /// The result of [`Plan::rank_controllers`].
+    ranked_controllers: Vec<String>,
+    /// How many of those get this host's reports, in addition to [`Plan::controllers`].
+    backup_count: usize,
+    /// The first of the consecutive rounds without orders since `backup_count` has changed.
+    silence_start_time: Option<Timestamp>,
     /// By controller, with the time of their arrival.
     orders: BTreeMap<String, (Timestamp, Orders)>,
 }
@@ -61,6 +73,9 @@ impl HostAgent {
             plan: plan.clone(),
             own_slots: BTreeSet::new(),
             activations: saved_slots.iter().map(convert_entry).collect(),
+            ranked_controllers: Vec::new(),
+            backup_count: 0,
+            silence_start_time: None,
             orders: BTreeMap::new(),
         };
         agent.set_plan(plan, running);
@@ -74,13 +89,20 @@ impl HostAgent {
             .flat_map(|group| group.iter_slots())
             .filter(|(_, slot)| slot.host == self.name);
         self.own_slots = own_slots.map(|(id, _)| id).collect();
-        self.orders.retain(|controller, _| plan.controllers.contains(controller));
+        self.ranked_controllers = plan.rank_controllers();
+        self.orders.retain(|controller, _| self.ranked_controllers.contains(controller));
         self.plan = plan;
         self.reconcile_activations(running);
     }
 
     pub fn get_plan(&self) -> &Arc<Plan> {
         &self.plan
+    }
+
+    /// Returns the hosts that should get this host's reports.
+    pub fn get_controllers(&self) -> &[String] {
+        let count = self.plan.controllers.len() + self.backup_count;
+        &self.ranked_controllers[..count.min(self.ranked_controllers.len())]
     }
 
     pub fn get_activations(&self) -> &Activations {
@@ -94,7 +116,7 @@ impl HostAgent {
     }
 
     pub fn handle_orders(&mut self, now: Timestamp, controller: &str, orders: Orders) {
-        if self.plan.controllers.iter().any(|name| name == controller) {
+        if self.get_controllers().iter().any(|name| name == controller) {
             self.orders.insert(controller.to_owned(), (now, orders));
         }
     }
@@ -107,7 +129,10 @@ impl HostAgent {
 
     /// Returns whether every controller has recently sent orders for this host's generation. They would name a newer one.
     pub fn is_plan_confirmed(&self, now: Timestamp) -> bool {
-        let current = self.iter_orders(now).filter(|(_, orders)| self.plan.generation == orders.generation);
+        let current = self.iter_orders(now).filter(|(controller, orders)| {
+            self.plan.generation == orders.generation
+                && self.plan.controllers.iter().any(|name| name == controller)
+        });
         !self.plan.controllers.is_empty() && current.count() == self.plan.controllers.len()
     }
 
@@ -138,6 +163,7 @@ impl HostAgent {
         running: &[SlotActivity],
         open_addresses: &BTreeSet<SocketAddr>,
     ) {
+        self.update_backup_count(now);
         self.reconcile_activations(running);
         let orders = self.select_orders(now).into_iter().flat_map(|orders| orders.standbys.iter().copied());
         let orders = BTreeMap::from_iter(orders);
@@ -178,9 +204,24 @@ impl HostAgent {
         }
     }
 
-    /// In the order of `Plan::controllers`.
+    /// Keeps the backup controllers up to the first five of which one answers, so that all hosts meet at those.
+    fn update_backup_count(&mut self, now: Timestamp) {
+        let first_source = self.iter_orders(now).next().map(|(controller, _)| controller);
+        if let Some(index) =
+            self.ranked_controllers.iter().position(|name| Some(name.as_str()) == first_source)
+        {
+            self.backup_count =
+                (index + 1).saturating_sub(self.plan.controllers.len()).next_multiple_of(CONTROLLER_COUNT);
+            self.silence_start_time = None;
+        } else if now >= *self.silence_start_time.get_or_insert(now) + CONTROLLER_TIMEOUT {
+            self.backup_count = (self.backup_count + CONTROLLER_COUNT).min(self.ranked_controllers.len());
+            self.silence_start_time = Some(now);
+        }
+    }
+
+    /// In the order of `get_controllers`.
     fn iter_orders(&self, now: Timestamp) -> impl Iterator<Item = (&str, &Orders)> {
-        self.plan.controllers.iter().filter_map(move |controller| {
+        self.get_controllers().iter().filter_map(move |controller| {
             let (time, orders) = self.orders.get(controller)?;
             (now < *time + MESSAGE_LIFETIME).then_some((controller.as_str(), orders))
         })

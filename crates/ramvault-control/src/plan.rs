@@ -9,6 +9,8 @@ use ramvault_protocol::{Slot, SlotSet};
 use serde::{Deserialize, Serialize};
 
 pub const CONTROLLER_COUNT: usize = 5;
+/// With the backup controllers. It bounds the connection attempts of a host that is cut off.
+pub const MAX_CONTROLLER_COUNT: usize = 6 * CONTROLLER_COUNT;
 /// A death is noticed at most this fraction of the grace period late, within `ROUND_INTERVALS`.
 const ROUNDS_PER_GRACE_PERIOD: u32 = 30;
 const ROUND_INTERVALS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
@@ -40,6 +42,8 @@ pub struct ArrayPlan {
     pub index: usize,
     /// The array has the first `slot_count` of its group's slots.
     pub slot_count: usize,
+    /// The members from which a candidate can fill.
+    pub read_quorum: usize,
 }
 
 impl ArrayPlan {
@@ -97,6 +101,17 @@ impl Plan {
     /// Returns the time between two reports of a host, and between two decisions of a controller.
     pub fn get_round_interval(&self) -> Duration {
         (self.grace_period / ROUNDS_PER_GRACE_PERIOD).clamp(ROUND_INTERVALS.0, ROUND_INTERVALS.1)
+    }
+
+    /// Returns `controllers`, and then the backup controllers: the hosts of each group's first slot, second slot and so on.
+    pub(crate) fn rank_controllers(&self) -> Vec<String> {
+        let slot_count =
+            self.groups.iter().map(|group| group.slots.len()).max().filter(|_| !self.controllers.is_empty());
+        let slots = (0..slot_count.unwrap_or(0))
+            .flat_map(|slot| self.groups.iter().filter_map(move |group| group.slots.get(slot)));
+        let mut seen_hosts = BTreeSet::new();
+        let hosts = self.controllers.iter().chain(slots.map(|slot| &slot.host));
+        hosts.filter(|&host| seen_hosts.insert(host)).take(MAX_CONTROLLER_COUNT).cloned().collect()
     }
 }
 

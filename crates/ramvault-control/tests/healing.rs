@@ -42,7 +42,7 @@ fn create_plan(slot_counts: &[usize]) -> Plan {
         arrays: slot_counts
             .iter()
             .enumerate()
-            .map(|(index, &slot_count)| ArrayPlan { index, slot_count })
+            .map(|(index, &slot_count)| ArrayPlan { index, slot_count, read_quorum: 10 })
             .collect(),
         slots: (0..*slot_counts.iter().max().unwrap() as u8)
             .map(|host| create_location(host, OWN_PORT))
@@ -91,10 +91,12 @@ impl Deployment {
             for (&name, controller) in
                 self.controllers.iter_mut().filter(|(name, _)| self.reports.contains_key(name))
             {
-                let connected =
-                    self.reports.iter().filter(|&(&host, _)| !self.cut_links.contains(&(host, name)));
+                let connected = Vec::from_iter(self.reports.iter().filter(|&(&host, _)| {
+                    !self.cut_links.contains(&(host, name))
+                        && self.agents[&host].get_controllers().contains(&name.to_string())
+                }));
                 connected
-                    .clone()
+                    .iter()
                     .for_each(|(host, report)| controller.handle_report(self.now, &host.to_string(), report));
                 controller.run_round(self.now);
                 for (host, _) in connected {
@@ -503,9 +505,7 @@ fn a_drained_standby_host_that_returns_without_its_slot_costs_one_grace_period()
     }
 }
 
-/// Open bug: the slots of an array that can never refill occupy every standby of its group.
 #[test]
-#[should_panic(expected = "the intact array has no standby")]
 fn a_lost_array_leaves_the_standbys_to_the_other_arrays_of_its_group() {
     let mut deployment = Deployment::start(&[13, 13]);
     (0..7).for_each(|slot| _ = deployment.set_stage(slot, slot, Stage::Stalled));
@@ -526,9 +526,7 @@ fn start_with_controllers(hosts: impl Iterator<Item = u8>) -> Deployment {
     deployment
 }
 
-/// Open bug: no other host takes over (journal/controller.md).
 #[test]
-#[should_panic(expected = "the slots of the dead controllers have no standbys")]
 fn the_slots_of_dead_hosts_get_standbys_although_all_controllers_are_among_them() {
     let mut deployment = start_with_controllers(0..13);
     [0, 11, 12].into_iter().for_each(|host| deployment.kill_host(host));
@@ -536,12 +534,57 @@ fn the_slots_of_dead_hosts_get_standbys_although_all_controllers_are_among_them(
     assert_eq!(deployment.list_activations().len(), 3, "the slots of the dead controllers have no standbys");
 }
 
-/// Open bug: a daemon of release 0.3.0 runs no controller, but the plan may list it as one.
+/// A daemon of release 0.3.0 runs no controller, but the plan may list it as one.
 #[test]
-#[should_panic(expected = "no upgraded host has started a standby")]
 fn an_upgraded_host_starts_a_standby_while_the_controllers_have_the_old_daemon() {
     let mut deployment = start_with_controllers(3..=6);
     deployment.kill_host(9);
     deployment.run_seconds(4 * GRACE_SECONDS);
     assert_eq!(deployment.list_activations().len(), 1, "no upgraded host has started a standby");
+}
+
+#[test]
+fn the_hosts_report_to_backup_controllers_only_while_no_earlier_one_answers() {
+    let mut deployment = start_with_controllers(9..10);
+    let count_controllers = |deployment: &Deployment| {
+        BTreeSet::from_iter(deployment.agents.values().map(|agent| agent.get_controllers().len()))
+    };
+    assert_eq!(count_controllers(&deployment), [13].into());
+    assert!(!deployment.agents[&1].is_plan_confirmed(deployment.now));
+    for (host, expected) in [(2, 8), (11, 3)] {
+        deployment.controllers.insert(host, Controller::new(deployment.plan.clone()));
+        deployment.run_seconds(1);
+        assert_eq!(count_controllers(&deployment), [expected].into());
+    }
+}
+
+#[test]
+fn an_array_without_a_quorum_keeps_only_the_standbys_with_ranges_until_it_regains_one() {
+    let mut deployment = Deployment::start(&[13, 13]);
+    [7, 8, 9].into_iter().for_each(|slot| _ = deployment.set_stage(slot, slot, Stage::Stalled));
+    deployment.run_seconds(GRACE_SECONDS + 1);
+    deployment.set_stage(10, 10, Stage::Stalled);
+    deployment.set_stage(3, 7, Stage::Stalled).fill_progress =
+        Some(FillProgress { range_count: 1, is_waiting: false });
+    deployment.set_stage(4, 8, Stage::Stalled);
+    deployment.set_stage(5, 9, Stage::Stalled);
+    deployment.run_seconds(GRACE_SECONDS + 2);
+    assert_eq!(deployment.list_activations(), [(3, 7, Active)]);
+    deployment.assert_change_after(5 * GRACE_SECONDS, &[(3, 7, Active)]);
+    deployment.set_stage(10, 10, Stage::Voter);
+    deployment.set_stage(3, 7, Stage::Filling);
+    deployment.run_seconds(2);
+    assert_eq!(deployment.list_activations().len(), 3);
+}
+
+#[test]
+fn members_that_answer_only_their_peers_count_toward_the_quorum_for_a_standby() {
+    let mut deployment = Deployment::start(&[13, 13]);
+    deployment
+        .live_slots
+        .extend([7, 8, 9].into_iter().flat_map(|slot| [0, 1].map(|array| SlotId { array, slot })));
+    [7, 8, 9].into_iter().for_each(|host| deployment.kill_host(host));
+    deployment.run_seconds(GRACE_SECONDS / 2);
+    deployment.set_stage(10, 10, Stage::Stalled);
+    deployment.assert_change_after(GRACE_SECONDS, &[(3, 10, Active)]);
 }

@@ -422,7 +422,10 @@ impl ClusterStatus {
             );
             failed_probes.extend(report.unreachable_addresses.iter().map(|&address| (host, address)));
         }
-        let describe_standbys = |(index, array)| standby::describe_standbys(index, array, &hosts, &answers);
+        let used_ports =
+            answers.values().map(|answer| (answer.host.as_str(), answer.address.port())).collect();
+        let describe_standbys =
+            |(index, array)| standby::describe_standbys(index, array, &hosts, &answers, &used_ports);
         let standbys: Vec<_> = layout.arrays.iter().enumerate().map(describe_standbys).collect();
         let take_answer = |(id, member): (SlotId, &crate::MemberLayout)| {
             let answer = standby::take_answer(&mut answers, id, &member.host, &standbys[id.array]);

@@ -7,7 +7,7 @@ use ramvault_protocol::Timestamp;
 
 use super::array_view::{ArrayView, Holder};
 use super::{HostView, SlotTimer, Timers};
-use crate::{Group, Location, MESSAGE_LIFETIME, SlotId, Stage, StandbyOrder};
+use crate::{ArrayPlan, Group, Location, MESSAGE_LIFETIME, SlotId, Stage, StandbyOrder};
 
 pub(super) struct GroupRound<'a> {
     pub group: &'a Group,
@@ -29,16 +29,42 @@ impl<'a> GroupRound<'a> {
         let (mut decisions, mut due_slots) = (Decisions::default(), BTreeSet::new());
         let mut occupants =
             Vec::from_iter(self.group.standbys.iter().map(|standby| self.find_occupant(standby)));
-        for &array in &self.group.arrays {
-            let view = ArrayView::new(self, array, timers);
+        let views = Vec::from_iter(
+            self.group.arrays.iter().map(|&array| (array, ArrayView::new(self, array, timers))),
+        );
+        let quorums = BTreeMap::from_iter(
+            views.iter().map(|(array, view)| (array.index, self.find_read_quorum(*array, view, timers))),
+        );
+        let has_fillable_array = quorums.values().any(|&quorum| quorum == Some(true));
+        // An array that cannot fill would occupy every standby. Beside one that can, it gets only those of the others.
+        let may_occupy = |array: usize, host: &str, port: u16| {
+            let lacks_quorum = |array: usize| quorums.get(&array) == Some(&Some(false));
+            let mut activities = self.hosts.get(host).into_iter().flat_map(|view| view.slots.values());
+            !(has_fillable_array && lacks_quorum(array))
+                || activities.any(|activity| activity.port == port && !lacks_quorum(activity.id.array))
+        };
+        let list_standbys = |id: SlotId, occupants: &[Option<u8>]| {
+            let mut indexes = self.list_eligible_standbys(id, occupants);
+            indexes.retain(|&index| {
+                let Location { host, address } = &self.group.standbys[index];
+                may_occupy(id.array, host, address.port())
+            });
+            indexes
+        };
+        for (array, view) in &views {
             let (has_quorum, mut needs_ranges) = (view.has_quorum(), false);
             for (id, holders) in array.iter_slots().zip(&view.holders) {
-                let timer = timers.slots.entry(id).or_insert_with(|| SlotTimer::new(self.now));
+                let timer = timers.slots.get_mut(&id).expect("`find_read_quorum` has created it");
                 let survey_result = view.find_survey_result(id);
                 let is_alive = survey_result == Some(true);
                 timer.record_round(self.now, self.hosts, holders, is_alive || !has_quorum);
                 for (index, holder) in holders.iter().enumerate().filter(|(_, holder)| holder.is_standby) {
-                    let order = choose_standby_order(holders, index, is_alive, timer.may_return(self.now));
+                    let order = match !is_empty_candidate(holder)
+                        || may_occupy(id.array, holder.host, holder.activity.port)
+                    {
+                        true => choose_standby_order(holders, index, is_alive, timer.may_return(self.now)),
+                        false => StandbyOrder::Cancel,
+                    };
                     decisions.standbys.push((holder.host, id, order));
                 }
 
@@ -59,14 +85,14 @@ impl<'a> GroupRound<'a> {
                 }
                 needs_ranges |=
                     holders.iter().any(|holder| matches!(holder.stage, Stage::Filling | Stage::Refilling))
-                        || (due_time.is_some() && !self.list_eligible_standbys(id, &occupants).is_empty());
+                        || (due_time.is_some() && !list_standbys(id, &occupants).is_empty());
             }
             decisions.repair_count += usize::from(needs_ranges);
         }
 
         // The longest outage first, so that a later one takes no standby whose order is under way.
         for (_, id) in due_slots {
-            let indexes = self.list_eligible_standbys(id, &occupants);
+            let indexes = list_standbys(id, &occupants);
             let timer = timers.slots.get_mut(&id).expect("the loop above has created it");
             if let Some(choice) = timer.start.choose_receiver(self.now, indexes.len()) {
                 let standby = &self.group.standbys[indexes[choice]];
@@ -75,6 +101,24 @@ impl<'a> GroupRound<'a> {
             }
         }
         decisions
+    }
+
+    /// Returns whether a read quorum of the array's slots has a member, or `None` while that depends on a survey.
+    fn find_read_quorum(&self, array: ArrayPlan, view: &ArrayView, timers: &mut Timers) -> Option<bool> {
+        let find_member = |(id, holders): (SlotId, &Vec<Holder>)| {
+            let timer = timers.slots.entry(id).or_insert_with(|| SlotTimer::new(self.now));
+            if holders.iter().any(|holder| holder.activity.stage.is_member()) {
+                timer.last_survey_result = None;
+                return Some(true);
+            }
+            timer.last_survey_result = view.find_survey_result(id).or(timer.last_survey_result);
+            // Without a voter, no host can ask.
+            timer.last_survey_result.or_else(|| view.list_survey_hosts(id).is_empty().then_some(false))
+        };
+        let members = Vec::from_iter(array.iter_slots().zip(&view.holders).map(find_member));
+        let has_quorum =
+            |default| members.iter().filter(|member| member.unwrap_or(default)).count() >= array.read_quorum;
+        (has_quorum(false) == has_quorum(true)).then(|| has_quorum(false))
     }
 
     /// Returns the slot whose members or candidates run at `standby`.
@@ -101,6 +145,12 @@ impl<'a> GroupRound<'a> {
 
 fn is_member(holder: &Holder) -> bool {
     holder.activity.get_responsive_stage().is_member()
+}
+
+/// Returns whether it has no range, and reaches too few members to get one.
+fn is_empty_candidate(holder: &Holder) -> bool {
+    holder.activity.stage == Stage::Stalled
+        && holder.activity.fill_progress.is_none_or(|fill| fill.range_count == 0)
 }
 
 /// `is_alive` tells that the slot's member has answered a peer.

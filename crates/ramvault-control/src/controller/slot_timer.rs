@@ -20,6 +20,8 @@ pub(super) struct SlotTimer {
     /// When the slot was last known to work, or its grace period began anew.
     up_time: Timestamp,
     is_down: bool,
+    /// The result of the last survey since a host reported the slot's member. Surveys pause, so this outlasts one.
+    pub last_survey_result: Option<bool>,
     /// When a drained host last had the slot.
     drain_time: Option<Timestamp>,
     /// The hosts of the last round in which any had the slot. A reinstalled one no longer reports it.
@@ -52,7 +54,17 @@ impl OrderTimer {
 impl SlotTimer {
     pub fn new(now: Timestamp) -> Self {
         let (is_down, drain_time, last_hosts, standby_count, ready_since, survey, start) = Default::default();
-        Self { up_time: now, is_down, drain_time, last_hosts, standby_count, ready_since, survey, start }
+        Self {
+            up_time: now,
+            is_down,
+            last_survey_result: None,
+            drain_time,
+            last_hosts,
+            standby_count,
+            ready_since,
+            survey,
+            start,
+        }
     }
 
     pub fn expect_reboot(&mut self, now: Timestamp) {

@@ -16,7 +16,8 @@ use crate::control::{ChangeRequest, Request};
 use crate::placement::{CandidateHost, Planner, StandbyDemand, merge_siblings, place_standbys};
 use crate::status::Presence;
 use crate::{
-    ArrayStatus, ClusterStatus, HostConfig, Layout, SlotHosts, StandbyLayout, StandbyPolicy, StandbyStatus,
+    ArrayStatus, ClusterStatus, HostConfig, Layout, SlotHosts, SlotStatus, StandbyLayout, StandbyPolicy,
+    StandbyStatus,
 };
 
 /// The settings that [`Cluster::assign_standbys`] changes. `None` keeps the layout's value.
@@ -211,8 +212,14 @@ impl Cluster {
                 let may_be_needed = has_missing_member || is_drained(status, &standby.host);
                 let is_used =
                     group.find_occupant(standby).is_some() || (may_be_needed && standby_policy.count > 0);
-                group.may_have_unseen_occupant(standby)
-                    || (is_used && Some(standby.host.as_str()) != retired_host)
+                match Some(standby.host.as_str()) == retired_host {
+                    // `move --dead` has given up whatever no peer reaches there, so another dead host keeps no standby.
+                    true => {
+                        group.may_have_unseen_occupant(standby)
+                            && group.iter_statuses().any(has_unreported_peer)
+                    }
+                    false => group.may_have_unseen_occupant(standby) || is_used,
+                }
             });
             layout.set_standbys(&group.arrays, standbys);
         }
@@ -485,10 +492,18 @@ fn list_added_standbys<'a>(base: &Layout, layout: &'a Layout) -> Vec<(usize, &'a
 
 /// Returns whether some slot lacks an answer from the member that the newest record lists.
 pub(super) fn has_missing_member(array: &ArrayStatus) -> bool {
-    array.members.iter().any(|member| {
-        let own_segment = member.report.join_segments.get(usize::from(member.slot));
-        member.report.is_blank || own_segment != Some(&array.find_join_segment(member.slot))
-    })
+    array.members.iter().any(|member| is_missing(array, member))
+}
+
+fn is_missing(array: &ArrayStatus, member: &SlotStatus) -> bool {
+    let own_segment = member.report.join_segments.get(usize::from(member.slot));
+    member.report.is_blank || own_segment != Some(&array.find_join_segment(member.slot))
+}
+
+/// Returns whether a missing member has a session with a peer, and so still runs.
+fn has_unreported_peer(array: &ArrayStatus) -> bool {
+    let is_connected = |slot| array.members.iter().any(|peer| peer.report.connected_members.contains(&slot));
+    array.members.iter().any(|member| is_missing(array, member) && is_connected(member.slot))
 }
 
 /// Such a standby stays in the layout, because it is the only record that a voter may run on `host_name`.
@@ -520,7 +535,7 @@ mod tests {
     use crate::status::fixtures::{create_deployment, create_layout, create_status, create_voters};
 
     /// Follows the runbook for `h0`, whose slots `move --dead` has given to `h13`. Returns the next command's check.
-    fn check_hosts_after_removal(dead_hosts: &[&str]) -> Result<()> {
+    fn check_hosts_after_removal(dead_hosts: &[&str], connected_slots: &[u8]) -> Result<()> {
         let (mut deployment, mut base) = (create_deployment(14), create_layout());
         for array in &mut base.arrays {
             let member = &mut array.members[0];
@@ -529,7 +544,9 @@ mod tests {
             member.address.set_ip([127, 0, 1, 13].into());
             array.standbys = vec![StandbyLayout { host: "h0".to_owned(), address, is_domain_local: false }];
         }
-        let status = create_status(&base, &deployment.hosts, dead_hosts, &create_voters(&base));
+        let mut voters = create_voters(&base);
+        voters.iter_mut().for_each(|voter| voter.report.connected_members = connected_slots.to_vec());
+        let status = create_status(&base, &deployment.hosts, dead_hosts, &voters);
         let cluster = Cluster::create_offline(deployment.clone(), &base);
         let (layout, _) = cluster.plan_standbys(&base, &status, base.standby_policy, Some("h0"));
         deployment.hosts.remove(0);
@@ -537,11 +554,15 @@ mod tests {
         Cluster::create_offline(deployment, &layout).check_standby_hosts(&layout, &status)
     }
 
-    /// Open bug: the removed host keeps its standbys while any member is missing, so each further command is refused.
     #[test]
-    #[should_panic(expected = "may run on a standby of host h0")]
     fn a_dead_host_can_be_removed_while_a_second_one_is_dead() {
-        assert!(check_hosts_after_removal(&["h0"]).is_ok());
-        check_hosts_after_removal(&["h0", "h1"]).unwrap();
+        assert!(check_hosts_after_removal(&["h0"], &[]).is_ok());
+        check_hosts_after_removal(&["h0", "h1"], &[]).unwrap();
+    }
+
+    #[test]
+    fn a_dead_host_keeps_a_standby_that_a_connected_member_may_occupy() {
+        let error = check_hosts_after_removal(&["h0", "h1"], &[1]).unwrap_err();
+        assert!(error.to_string().contains("may run on a standby of host h0"), "{error}");
     }
 }

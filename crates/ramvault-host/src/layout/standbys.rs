@@ -101,8 +101,10 @@ impl Layout {
         let create_group = |indexes: Vec<usize>| {
             let arrays = indexes.iter().map(|&index| &self.arrays[index]);
             let widest = arrays.max_by_key(|array| array.members.len()).expect("a group has an array");
-            let describe_array =
-                |index: usize| ArrayPlan { index, slot_count: self.arrays[index].members.len() };
+            let describe_array = |index: usize| {
+                let ArrayLayout { members, genesis, .. } = &self.arrays[index];
+                ArrayPlan { index, slot_count: members.len(), read_quorum: genesis.geometry.read_quorum() }
+            };
             let list_domain_slots = |standby: &StandbyLayout| {
                 let slots = (0..=u8::MAX).zip(&widest.members);
                 let slots = slots.filter(|(_, member)| may_share_domain(&member.host, &standby.host));

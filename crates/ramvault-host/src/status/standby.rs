@@ -1,6 +1,6 @@
 //! Which slots run on standbys, and which would have none if their host died.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -29,11 +29,13 @@ pub struct StandbyStatus {
 /// The hosts' reports, by slot and host.
 pub(super) type Answers = BTreeMap<(SlotId, String), SlotStatus>;
 
+/// `used_ports` has the host and the port of each of `answers`. A standby serves one slot of its whole group.
 pub(super) fn describe_standbys(
     index: usize,
     array: &ArrayLayout,
     hosts: &[HostStatus],
     answers: &Answers,
+    used_ports: &BTreeSet<(&str, u16)>,
 ) -> Vec<StandbyStatus> {
     let first_key = (SlotId { array: index, slot: 0 }, String::new());
     let array_answers = || {
@@ -55,7 +57,8 @@ pub(super) fn describe_standbys(
             host: standby.host.clone(),
             address: standby.address,
             is_domain_local: standby.is_domain_local,
-            is_free: occupant.is_none() && hosts.iter().any(is_available),
+            is_free: !used_ports.contains(&(&standby.host, standby.address.port()))
+                && hosts.iter().any(is_available),
             slot: occupant.map(|answer| answer.slot),
             layout_host_crash_loop_cause: occupant.and_then(|answer| {
                 let host = array.members.get(usize::from(answer.slot))?.host.clone();
@@ -139,9 +142,7 @@ mod tests {
     use super::*;
     use crate::status::fixtures::{create_deployment, create_layout, create_status, create_voters};
 
-    /// Open bug: `is_free` considers only the occupants of one array, but a standby serves one slot of its group.
     #[test]
-    #[should_panic(expected = "the occupied standby is reported as free")]
     fn a_standby_that_another_array_occupies_is_not_free() {
         let (deployment, mut layout) = (create_deployment(14), create_layout());
         let (host, address) = ("h13".to_owned(), ([127, 0, 1, 13], 7401).into());

@@ -130,16 +130,17 @@ impl Simulation {
         daemon.update_targets(&host);
         self.supervise_members(index, &daemon);
 
-        let plan = daemon.agent.get_plan().clone();
-        let files = Files { plan: plan.clone(), active_slots: daemon.agent.list_active_slots() };
-        let slots = self.list_activities(index, &daemon.targets);
+        let files =
+            Files { plan: daemon.agent.get_plan().clone(), active_slots: daemon.agent.list_active_slots() };
+        let (slots, controllers) =
+            (self.list_activities(index, &daemon.targets), daemon.agent.get_controllers().to_vec());
         let machine = &mut self.machines[index];
         if machine.files.last() != Some(&files) {
             machine.files.push(files);
         }
         machine.daemon = Some(daemon);
         let report = Report { is_drained: machine.is_drained, slots, survey };
-        for controller in &plan.controllers {
+        for controller in &controllers {
             self.send_message(index, parse_host(controller), ControlBody::Report(report.clone()));
         }
     }

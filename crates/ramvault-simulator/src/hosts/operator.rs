@@ -109,7 +109,9 @@ pub(super) fn draw_deployment(random: &mut Random, geometry: Geometry) -> (Vec<M
         (Planner { random, machines: &machines, domain_limit, plan, port_count: 0 }, 0..);
     for group in 0..group_count {
         let arrays = array_indexes.by_ref().take(planner.random.draw_in_range(1..=2));
-        let arrays = arrays.map(|index| ArrayPlan { index, slot_count }).collect();
+        let arrays = arrays
+            .map(|index| ArrayPlan { index, slot_count, read_quorum: slot_count - domain_limit })
+            .collect();
         planner.plan.groups.push(Group { arrays, ..Group::default() });
         for _ in 0..slot_count {
             let location = planner.draw_location(group, |_| true).expect("every domain has enough machines");

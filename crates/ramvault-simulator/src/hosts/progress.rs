@@ -53,12 +53,11 @@ impl Simulation {
 
     fn find_unhealed_slot(&self) -> Option<SlotId> {
         let plan = self.get_plan();
-        let has_controller = plan.controllers.iter().any(|host| !self.machines[parse_host(host)].is_off);
         let find_in_group = |group: &Group| {
             let mut slots = group.iter_slots().map(|(id, _)| id);
             slots.find(|&id| self.find_online_voter(id).is_none() && self.has_usable_standby(group, id))
         };
-        plan.groups.iter().find_map(find_in_group).filter(|_| has_controller)
+        plan.groups.iter().find_map(find_in_group)
     }
 
     /// Returns whether the controllers hear most slots, and a live machine has capacity for `id` at a standby.

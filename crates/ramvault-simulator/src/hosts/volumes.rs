@@ -73,7 +73,8 @@ impl Simulation {
             let index = self.cluster.create_array(super::SECTOR_COUNT);
             self.owners.push(ArrayOwner { volume, erasure_generation: None });
             self.records.push(self.cluster.get_record(index).clone());
-            plan.groups[group].arrays.push(ArrayPlan { index, slot_count: slots.len() });
+            let read_quorum = self.cluster.get_geometry(index).read_quorum();
+            plan.groups[group].arrays.push(ArrayPlan { index, slot_count: slots.len(), read_quorum });
         }
         let plan = Arc::new(plan);
         self.found_arrays(&plan, first_array);

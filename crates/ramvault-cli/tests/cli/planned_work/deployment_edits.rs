@@ -6,7 +6,7 @@ use std::path::Path;
 use ramvault_host::{Cluster, PortReservation};
 
 use super::voter_locations::{RACKS, SLOW_REFILL_RATE, begin_move, start_with_spare_host};
-use crate::support::deployment::TestHost;
+use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::{TestCluster, assert_refusal, assert_success, wait_until};
 
 fn edit_deployment(directory: &Path, edit: impl Fn(&str) -> String) {
@@ -117,4 +117,27 @@ fn status_fails_while_standbys_overfill_a_domain_or_have_an_unlisted_host() {
     unlist_host(&cluster, "h5");
     wait_for_failure("host h5 has standbys, but hosts.toml does not list it");
     assign_standbys();
+}
+
+#[test]
+fn each_of_two_dead_hosts_is_moved_and_removed_in_turn() {
+    let domains = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m"];
+    let (cluster, mut hosts) = TestDeployment::start(&domains, "").create_volume(&[
+        "--arrays=1",
+        "--sectors=100",
+        "--grace-seconds=3600",
+    ]);
+    let layout = cluster.cluster().get_layout();
+    let first_name = &layout.arrays[0].standbys[0].host;
+    let second_slot = layout.arrays[0].members.iter().position(|member| member.host != *first_name).unwrap();
+    let names = [first_name, &layout.arrays[0].members[second_slot].host];
+    names.iter().for_each(|name| hosts[name[1..].parse::<usize>().unwrap()].kill());
+    let path = cluster.directory().join("hosts.toml");
+    for name in names {
+        assert_success(cluster.run(&["move", "--from", name, "--dead"]));
+        let text = std::fs::read_to_string(&path).unwrap();
+        let tables = text.split("[[host]]").filter(|table| !table.contains(&format!("name = \"{name}\"")));
+        std::fs::write(&path, Vec::from_iter(tables).join("[[host]]")).unwrap();
+    }
+    wait_until("`status` passes", || cluster.run(&["status"]).status.success());
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use ramvault_control::{CONTROLLER_COUNT, Controller, Group, Orders, Plan, Report};
+use ramvault_control::{Controller, Group, MAX_CONTROLLER_COUNT, Orders, Plan, Report};
 use ramvault_protocol::{ArrayId, Timestamp};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Notify, watch};
@@ -86,13 +86,6 @@ impl Sessions {
         if let Some(volume) = self.volume.lock().as_mut() {
             volume.controller.expect_reboot(self.get_time(), slots);
         }
-    }
-
-    fn find_controller(&self, index: usize) -> Option<(ArrayId, String)> {
-        let guard = self.volume.lock();
-        guard
-            .as_ref()
-            .and_then(|volume| Some((volume.volume_id, volume.plan.controllers.get(index)?.clone())))
     }
 
     /// Serves `host` in a task, so that the session takes none of the control port's connections.
@@ -209,7 +202,7 @@ impl Service {
     pub fn run_sessions(self: &Arc<Self>, runtime: &Runtime) {
         runtime.block_on(async {
             let mut tasks =
-                JoinSet::from_iter((0..CONTROLLER_COUNT).map(|index| self.clone().keep_session(index)));
+                JoinSet::from_iter((0..MAX_CONTROLLER_COUNT).map(|index| self.clone().keep_session(index)));
             let sessions = self.sessions.clone();
             tasks.spawn(async move { sessions.stop_request.notified().await });
             tasks.join_next().await.transpose().expect("no task of a session panics");
@@ -220,13 +213,17 @@ impl Service {
         self.sessions.stop_request.notify_one();
     }
 
-    /// Keeps a session with the controller at `index` of the plan.
+    fn find_controller(&self, index: usize) -> Option<(ArrayId, String)> {
+        let name = self.read_agent(|agent| agent.get_controllers().get(index).cloned())?;
+        Some((self.sessions.volume.lock().as_ref()?.volume_id, name))
+    }
+
+    /// Keeps a session with the agent's controller at `index`.
     async fn keep_session(self: Arc<Self>, index: usize) {
         let (mut delay, mut next_attempt) = (RECONNECT_DELAYS.0, Instant::now());
         let mut reports = self.sessions.report.subscribe();
         while reports.changed().await.is_ok() {
-            let Some(controller) =
-                self.sessions.find_controller(index).filter(|_| next_attempt <= Instant::now())
+            let Some(controller) = self.find_controller(index).filter(|_| next_attempt <= Instant::now())
             else {
                 continue;
             };
@@ -247,7 +244,7 @@ impl Service {
         }
     }
 
-    /// Returns without an error once the plan has another controller at `index`.
+    /// Returns without an error once the agent has another controller at `index`.
     async fn exchange_reports(
         self: &Arc<Self>,
         index: usize,
@@ -262,7 +259,7 @@ impl Service {
         };
         let mut channel = SessionChannel::new(tokio::task::spawn_blocking(open_session).await??)?;
         let (mut sent_report, mut last_orders) = (None, Orders::default());
-        while self.sessions.find_controller(index).as_ref() == Some(controller) {
+        while self.find_controller(index).as_ref() == Some(controller) {
             let report = reports.borrow_and_update().clone();
             let is_changed = sent_report.replace(report.clone()).is_none_or(|previous| previous != report);
             let orders: Orders = run_exchange(async {
