@@ -129,3 +129,20 @@ A deadline of 50 ms allows about 2,000 open calls, which go through the cache ar
 
 The slow link's run failed once in four, with 13 refusals for an estimate of 4.0 s against a real delay of 2.8 s. A trace of the estimate showed two resets in 30 s: one window of fast calls shortened its lifetime to 100 ms, and the next batch came later.
 After a reset, the estimate rests on one batch. The lifetime is now at least the mean queue delay, and the next trace had no reset and stayed below 3.3 s. The failure itself did not recur in either run, so this cause is inferred.
+
+## The write window
+
+A stall and a lasting slowdown begin in the same way. To outlast the first, the signer must admit calls for seconds. In the second, those that it has sent time out with an unknown outcome. So it admits them, and keeps them unsent.
+
+The cases are in virtual time: 4,000 writes/s to four homes meet a shared link that suddenly serves 200 to 2,000.
+
+| option | result |
+|---|---|
+| A window for each array, by its commit latency | The arrays got equal shares, so their queues drifted apart. In a plain overload, 8% of the refusals came late |
+| Hold a write if the last commit's rate would not serve it | An array's writes were contiguous on the link, so it looked idle and released them all. Up to 9,408 unknown outcomes in 10 s |
+| One window for all arrays, of the commits of 250 ms, oldest write first | 223 to 433 unknown outcomes, because the oldest waiter is always about to time out |
+| **That, and a waiter with under 750 ms left is refused** | None, and the link stays full |
+
+The window applies only to an array whose last commit took over 100 ms, so it costs a healthy volume two comparisons per write.
+
+Three wrong guesses made the admission oscillate afterwards. The next owner of a sector's lock passed older waiters. The peak rate outlived its stall, so it is now forgotten at a queue of 3 s. In such a queue calls time out, so their latency understates it, and only the rate counts.

@@ -9,6 +9,6 @@ While any slot was silent, an undecodable read kept its batch for the whole `rea
 ## Fix
 
 A gather ends at its first retry for each sector that the silent members could not complete. A batch that they could complete still waits, unless such batches fill the cap
-while other reads are queued. It then ends as unavailable, after four retries.
+while other reads are queued. Its reads then [move to the end of the queue](suspect-read-is-refused-before-its-timeout.md), after four retries.
 
 Test: `reads_of_lost_sectors_do_not_block_an_intact_one_while_a_member_is_silent`.

@@ -13,4 +13,6 @@ In five runs on an overloaded machine, 0 to 354 calls still failed. The likely c
 
 **A regression.** At first every locked operation counted as waiting for a paused cache array, so updates that would have gone directly to their homes failed. A model tester found it. Only blocked writes and those queued behind them count now (`a_paused_cache_array_fails_no_update_that_waits_for_its_home`).
 
-**Cost.** Those writes fail as `Unavailable` before their timeout, although the pause might have ended in time. Above about 16,000 writes/s, the first second of a pause can still take all open operations.
+**Cost.** Those writes fail as `Unavailable` before their timeout, although the pause might have ended in time.
+
+**Third fix.** Above about 16,000 writes/s, the first second of a pause took all open operations, because the last eighth was kept only from a home that answered nothing. It is now kept from the writes of a paused home too (`the_first_second_of_a_pause_refuses_no_call_to_another_home`). With the default limit of 65,536, that eighth also holds the calls of 136 ms at 60,000/s while the volume's thread waits for a CPU.

@@ -29,6 +29,16 @@ No signer can tell a stall from the beginning of a lasting slowdown, and the cal
 | 1/4 | passes; passes | not run | 2,273 | not run |
 
 So a sudden tenfold slowdown now lets a fifth of the first ten seconds' capacity go to calls that time out. Stalls were seen on real machines, and such a slowdown was not.
-A longer stall with such answers can still refuse calls. At 20,000 calls/s, the limit of 16,384 open calls does so after 820 ms in any case.
 
-Holding the doubtful calls unsent would avoid both costs. It was not built, because it needs a second queue in front of every operation, with its own deadlines and refusals.
+## Second fix
+
+A longer stall still refused calls, and at 20,000 calls/s the limit of 16,384 open calls did so after 820 ms.
+
+- Doubtful writes now [wait unsent](../overload.md#the-write-window), so admitting them is safe.
+- The estimate keeps the peak of the success rate, with a time constant of 20 s. A call that this rate would serve is admitted until calls have queued for three quarters of its budget, which is 3 s by default.
+- `max_open_operations` defaults to 65,536.
+
+The same test now has stalls of 1.2 and 2.5 s at 20,000 calls/s. `a_lasting_slowdown_is_refused_like_an_overload` has slowdowns of up to 20 times, without an unknown outcome.
+
+**Cost.** In a lasting slowdown, the calls of the first 3 s are admitted, and most fail without effect after 4 to 5 s. That test therefore bounds late failures from its 20th second, and no longer from its first.
+In a lasting overload without deadlines, the queue is four times as long, and its bodies take up to 512 MiB. Give calls a deadline, or lower `max_open_operations`, to keep it short.

@@ -47,7 +47,9 @@ pub struct Options {
     pub attach_timeout: Duration,
     /// How long an operation may stay open. The default is 5 s.
     pub operation_timeout: Duration,
-    /// More operations are refused as [`Error::Overloaded`]. The default is 16,384.
+    /// More operations are refused as [`Error::Overloaded`]. The default is 65,536.
+    ///
+    /// A batch counts once for each of its sectors. With a lower limit it counts less, so that 65,536 sectors still fit.
     pub max_open_operations: usize,
     /// The most sectors that the signer caches, at 4 KiB each. 0 disables the cache. The default is 49,152.
     pub read_cache_sectors: usize,
@@ -171,7 +173,6 @@ impl Options {
             attach_timeout: self.attach_timeout,
             operation_timeout: self.operation_timeout,
             max_open_operations: self.max_open_operations,
-            max_open_writes: self.max_open_operations.max(defaults.max_open_writes),
             read_cache_sectors: self.read_cache_sectors.max(scaled_cache_sectors as usize),
             write_routing: self.write_routing,
             max_snapshot_sectors: self.max_snapshot_sectors,

@@ -295,11 +295,15 @@ impl Volume {
     /// # Ok::<(), ramvault::Error>(()) }).unwrap();
     /// ```
     pub fn write_batch(&self, writes: &[BatchWrite<'_>]) -> Operation<Version> {
-        let sector_writes = match writes.len() {
-            1..=MAX_BATCH_SECTORS => writes.iter().map(BatchWrite::copy_to_write).collect(),
+        let create_operation = || match writes.len() {
+            1..=MAX_BATCH_SECTORS => writes
+                .iter()
+                .map(BatchWrite::copy_to_write)
+                .collect::<Result<_, _>>()
+                .map(VolumeOperation::WriteBatch),
             actual => Err(InvalidArgument::BatchLength { actual, limit: MAX_BATCH_SECTORS }.into()),
         };
-        Operation::new(self.submit(sector_writes.map(VolumeOperation::WriteBatch)), extract_version)
+        Operation::new(self.get_driver().submit_batch(create_operation, self.deadline), extract_version)
     }
 
     /// Waits until no member holds a shard of `sector` that is older than `version`.

@@ -11,7 +11,7 @@ use super::pipe::{Request, Response};
 use super::statistics::Statistics;
 use crate::history::{Checker, Event, HistoryFile, Operation, Outcome, ViolationKind};
 
-/// Bounds what is queued for a paused signer. It equals the library's default limit.
+/// Bounds what is queued for a paused signer. It is within the library's default limit.
 const MAX_OPEN_OPERATIONS: usize = 16_384;
 /// Bounds the operations that are repeated after a round, beside the load.
 const MAX_REFUSED_OPERATIONS: usize = 1024;

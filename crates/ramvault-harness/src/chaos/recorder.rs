@@ -26,7 +26,7 @@ const LOAD_TICK: Duration = Duration::from_micros(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How long an attach, or a sweep without a success, may take.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
-/// An audit has 4 reads open, so this many stay within the library's limit of 16,384.
+/// An audit has 4 reads open, so this many stay within the library's default limit.
 const SWEEP_WINDOW: usize = 4000;
 const SAMPLE_COUNT: u32 = 600;
 const SAMPLE_INTERVALS: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(60);

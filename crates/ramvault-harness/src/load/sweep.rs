@@ -13,7 +13,7 @@ use super::content::parse_content;
 use super::driver::get_max_thread_count;
 use super::volume::{Failure, observe_sector};
 
-/// Three quarters of the default `max_open_operations`.
+/// Well within the default `max_open_operations`.
 const MAX_OPEN_OPERATIONS: u64 = 12_288;
 const OPEN_CHUNKS_PER_THREAD: usize = 2;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);

@@ -9,7 +9,7 @@ use super::sectors::EntryKey;
 use super::stalled_homes::SectorAccess;
 use super::{
     Body, HomeLocation, InvalidArgument, MAX_BATCH_SECTORS, Operation, OperationId, Overload, SectorValue,
-    SectorWrite, UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus,
+    SectorWrite, UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus, compute_call_weight,
 };
 use crate::{Cap, Timestamp};
 
@@ -208,7 +208,8 @@ impl<C> VolumeState<C> {
             if matches!(step, Step::Read | Step::CheckErasedVersion(_)) { 0 } else { targets.len() };
         let needs_locks =
             matches!(step, Step::Write | Step::Accept | Step::ReadForUpdate | Step::LoadForUpdateMany);
-        let id = self.scheduler.insert(self.now, deadline, targets, step);
+        let weight = compute_call_weight(targets.len(), self.config.max_open_operations);
+        let id = self.scheduler.insert(self.now, deadline, targets, step, weight);
         // Before any other wait, or a later call that has less to wait for would take effect first.
         if needs_locks {
             self.acquire_locks(id);
@@ -230,7 +231,7 @@ impl<C> VolumeState<C> {
                 if state.open_operation_count == 0 {
                     state.answer_generation = id.generation;
                 }
-                state.open_operation_count += 1;
+                state.open_operation_count += weight;
             }
             let (step, sector, location) =
                 (&self.scheduler[id].step, self.sectors[entry].sector, self.sectors[entry].location);
@@ -316,7 +317,7 @@ impl<C> VolumeState<C> {
             self.check_availability(cache)?;
         }
         // A load outlives a cancelled operation, so those that no open operation can account for count too.
-        let open_count = self.scheduler.get_open_count();
+        let open_count = self.scheduler.get_open_weight();
         let orphaned_count = self.open_load_count.saturating_sub(open_count + self.awaited_write_count);
         let limit = self.config.max_open_operations;
         // Those of a silent home must not refuse the calls of the others.

@@ -8,6 +8,7 @@ use super::only_copy::EvictedEntries;
 use super::recovery::Recovery;
 use super::sectors::{EntryKey, WritePosition};
 use super::write_back_queue::WriteBackQueue;
+use super::write_window::WindowWaiters;
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
 pub(super) use crate::array_interface::ArrayWrites;
 use crate::{ArrayCommand, ArrayProbe, Cap, Lifecycle, MemberStates, Timestamp, Unavailability};
@@ -22,6 +23,12 @@ pub(super) enum WriteKind {
     Rewrite,
     /// The discard of a line.
     Release,
+}
+
+impl WriteKind {
+    fn is_from_caller(&self) -> bool {
+        matches!(self, Self::Line(_) | Self::Direct(_))
+    }
 }
 
 /// One uncommitted sector of a write command. It outlives the operation's timeout, because the
@@ -63,12 +70,15 @@ pub(super) struct ArrayState {
     pub attach_waiters: Vec<OperationId>,
     /// Writes that wait, unsent, for the end of a pause at the spare limit.
     pub paused_writes: Vec<OperationId>,
+    pub window_waiters: WindowWaiters,
+    /// This array's part of `WriteWindow::open_count`.
+    pub open_caller_write_count: usize,
     pub recovery: Recovery,
     /// Since when loads, writes or the attach have been open without any answer.
     pub silent_since: Option<Timestamp>,
     /// Since when loads or confirmations have been open without any answer. A paused home still answers those.
     pub reads_silent_since: Option<Timestamp>,
-    /// For a home: the open operations that were admitted with one of its sectors.
+    /// For a home: the weight of the open operations that were admitted with one of its sectors.
     pub open_operation_count: usize,
     /// For a home: the newest operation's generation at its last answer, or else that of its first open operation.
     pub answer_generation: u32,
@@ -95,6 +105,10 @@ pub(super) struct ArrayState {
 impl ArrayState {
     pub fn get_open_write_count(&self) -> usize {
         self.open_writes.len()
+    }
+
+    pub fn get_oldest_write_age(&self, now: Timestamp) -> Duration {
+        self.open_writes.front().map_or(Duration::ZERO, |oldest| now - oldest.send_time)
     }
 
     /// How much longer than `min_latency` a write would take behind the open ones. Both the last commit and the oldest
@@ -186,6 +200,8 @@ impl<C> VolumeState<C> {
         let token = self.get_next_position(array).token;
         self.sectors.pin(entry);
         let open_count = self.arrays[array].open_writes.len() as u32 + 1;
+        self.arrays[array].open_caller_write_count += usize::from(kind.is_from_caller());
+        self.write_window.open_count += usize::from(kind.is_from_caller());
         self.arrays[array].open_writes.push_back(OpenWrite {
             token,
             send_time: self.now,
@@ -205,9 +221,13 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn handle_commit(&mut self, array: usize, token: u64) {
+        let mut caller_write_count = 0;
         for write in self.arrays[array].open_writes.iter().take_while(|write| write.token <= token) {
             self.sectors.prefetch_entry(write.entry);
+            caller_write_count += usize::from(write.kind.is_from_caller());
         }
+        self.arrays[array].open_caller_write_count -= caller_write_count;
+        self.write_window.record_commit(self.now, caller_write_count);
         if let Some(oldest) = self.arrays[array].open_writes.front().filter(|write| write.token <= token) {
             self.arrays[array].last_commit =
                 CommitSample { latency: self.now - oldest.send_time, open_count: oldest.open_count };

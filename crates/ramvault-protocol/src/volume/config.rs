@@ -31,9 +31,9 @@ pub struct VolumeConfig {
     pub may_fence_signer: bool,
     /// How long an operation may stay open. It fails at most 1/16 of this later.
     pub operation_timeout: Duration,
-    /// More operations are refused as overloaded.
+    /// More operations are refused as overloaded. A batch counts as [`compute_call_weight`](super::compute_call_weight).
     pub max_open_operations: usize,
-    /// Uncommitted sector writes per array, timed-out ones included. More are refused as overloaded.
+    /// Uncommitted sector writes per array, timed-out ones included. More wait, or are refused behind timed-out ones.
     pub max_open_writes: usize,
     /// Confirmations in flight. Later operations share the next one.
     pub max_open_confirmations: u64,
@@ -63,7 +63,8 @@ impl Default for VolumeConfig {
             attach_timeout: Duration::from_secs(8),
             may_fence_signer: true,
             operation_timeout: Duration::from_secs(5),
-            max_open_operations: 16_384,
+            // The calls of a stall of 3 s, at 20,000 per second.
+            max_open_operations: 65_536,
             max_open_writes: 16_384,
             max_open_confirmations: 16,
             max_open_line_reads: 8_192,

@@ -26,10 +26,10 @@ impl<C> VolumeState<C> {
         self.delay_meter.input_delay = delay;
     }
 
-    /// Call after each batch of inputs, and check each new call against the result. `open_count` includes the calls
-    /// that wait for this thread.
+    /// Call after each batch of inputs, and check each new call against the result. `open_count` is a weight, and
+    /// includes the calls that wait for this thread.
     pub fn update_delay_estimate(&mut self, open_count: usize) -> DelayEstimate {
-        self.delay_meter.input_count = open_count.saturating_sub(self.scheduler.get_open_count());
+        self.delay_meter.input_count = open_count.saturating_sub(self.scheduler.get_open_weight());
         self.delay_meter.update_estimate(self.now, open_count)
     }
 
@@ -66,7 +66,7 @@ impl<C> VolumeState<C> {
                 || state.members.is_spare_memory_full
         };
         if !operation.homes.iter().copied().chain([self.layout.cache_array()]).any(is_stalled) {
-            self.delay_meter.record_sample(timeout, operation.preceding_count);
+            self.delay_meter.record_sample(timeout, operation.preceding_count, operation.weight);
         }
     }
 

@@ -1,4 +1,6 @@
 //! Predicts a new call's latency from the number of calls ahead of it (`journal/overload.md`).
+//!
+//! A batch counts as `compute_call_weight` calls, as a sample too.
 
 use std::mem;
 use std::time::Duration;
@@ -17,14 +19,19 @@ const MAX_FIRST_WINDOW: Duration = Duration::from_millis(250);
 const PARTIAL_BATCH_COUNT: f64 = 3.0;
 /// A shorter first window is not limited by a slow link, and its overload needs an early estimate.
 const MIN_BATCH_DURATION: Duration = Duration::from_millis(50);
+/// A queue of this length is no stall. Calls may time out in it, so their latency understates it.
+const LONG_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// A call keeps two thirds of its time for the variation between calls, but at most this.
 const MAX_MARGIN: Duration = Duration::from_secs(1);
 /// No call is refused until calls have really queued for 1 / this of its budget.
 const MAX_EXTRAPOLATION_FACTOR: u32 = 16;
-/// The same for a call that the recent success rate would serve in time, because a lower rate may be a stall.
-const MAX_STALL_EXTRAPOLATION_FACTOR: u32 = 6;
-/// The time constant of that rate.
-const RECENT_RATE_DURATION: Duration = Duration::from_secs(1);
+/// A call that the recent peak of the success rate would serve in time is admitted until calls have queued for all but
+/// 1 / this of its budget, because a lower rate may be a stall.
+const STALL_MARGIN_DIVISOR: u32 = 4;
+/// The time constant of the success rate.
+const RECENT_RATE_DURATION: Duration = Duration::from_millis(250);
+/// The time constant of the decay of its peak, which must outlast a stall.
+const PEAK_RATE_DURATION: Duration = Duration::from_secs(20);
 
 /// What recent calls have measured. The default admits every call.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,7 +42,7 @@ pub struct DelayEstimate {
     pub queue_delay: Duration,
     /// What each open call adds to the latency of a new one.
     pub delay_per_call: Duration,
-    /// The mean time between recent successes, which include those before the backlog.
+    /// The time between successes at the recent peak of their rate, which may precede the backlog.
     pub success_interval: Duration,
     pub expiry_time: Timestamp,
 }
@@ -51,8 +58,12 @@ impl DelayEstimate {
         let open_count = open_count.try_into().unwrap_or(u32::MAX);
         let delay = self.delay_per_call.saturating_mul(open_count);
         let may_be_stall = self.success_interval.saturating_mul(open_count) <= budget;
-        let factor = if may_be_stall { MAX_STALL_EXTRAPOLATION_FACTOR } else { MAX_EXTRAPOLATION_FACTOR };
-        if delay <= budget || self.queue_delay < budget / factor {
+        let min_queue_delay = if may_be_stall {
+            budget - budget / STALL_MARGIN_DIVISOR
+        } else {
+            budget / MAX_EXTRAPOLATION_FACTOR
+        };
+        if delay <= budget || self.queue_delay < min_queue_delay {
             return Ok(());
         }
         Err(Overload::Deadline { expected_latency: self.min_latency.saturating_add(delay), timeout })
@@ -85,6 +96,7 @@ pub(super) struct DelayMeter {
     min_latency: Option<Duration>,
     /// The successes of about the `RECENT_RATE_DURATION` before `update_time`.
     recent_success_count: f64,
+    peak_success_count: f64,
     update_time: Timestamp,
     /// How long the last call waited for the volume's thread, and how many calls wait now.
     pub input_delay: Duration,
@@ -93,17 +105,18 @@ pub(super) struct DelayMeter {
 }
 
 impl DelayMeter {
-    pub fn record_success(&mut self, latency: Duration, open_count: usize) {
+    pub fn record_success(&mut self, latency: Duration, open_count: usize, weight: usize) {
         self.min_latency = Some(self.min_latency.map_or(latency, |earlier| earlier.min(latency)));
-        self.recent_success_count += 1.0;
-        self.record_sample(latency, open_count);
+        self.recent_success_count += weight as f64;
+        self.record_sample(latency, open_count, weight);
     }
 
     /// Takes a success, or a call that a backlog has kept until its deadline.
-    pub fn record_sample(&mut self, latency: Duration, open_count: usize) {
-        self.window.sample_count += 1;
-        self.window.total_latency = self.window.total_latency.saturating_add(latency);
-        self.window.total_open_count += open_count;
+    pub fn record_sample(&mut self, latency: Duration, open_count: usize, weight: usize) {
+        self.window.sample_count += weight;
+        self.window.total_latency =
+            self.window.total_latency.saturating_add(latency.saturating_mul(weight as u32));
+        self.window.total_open_count += open_count * weight;
     }
 
     pub fn get_min_latency(&self) -> Duration {
@@ -114,6 +127,9 @@ impl DelayMeter {
     pub fn update_estimate(&mut self, now: Timestamp, open_count: usize) -> DelayEstimate {
         let elapsed = now.saturating_sub(mem::replace(&mut self.update_time, now));
         self.recent_success_count /= 1.0 + elapsed.div_duration_f64(RECENT_RATE_DURATION);
+        self.peak_success_count = (self.peak_success_count
+            / (1.0 + elapsed.div_duration_f64(PEAK_RATE_DURATION)))
+        .max(self.recent_success_count);
         let start_time = self.window_start_time.filter(|_| now < self.estimate.expiry_time);
         match start_time {
             Some(_) if self.window.sample_count < WINDOW_SAMPLE_COUNT => {}
@@ -145,11 +161,17 @@ impl DelayMeter {
         sums.seconds = sums.seconds * decay + duration.as_secs_f64();
         sums.queue_seconds = sums.queue_seconds * decay + sample_count * queue_delay.as_secs_f64();
         sums.open_count = sums.open_count * decay + window.total_open_count as f64;
-        // Both are Little's law. The latency overstates the delay after a stall, and the rate beside a silent home.
-        let seconds_per_call = (sums.queue_seconds / sums.open_count).min(sums.seconds / sums.sample_count);
         // One window of fast calls must not end the estimate: the next would rest on a single batch, and so vary widely.
         let mean_queue_delay =
             Duration::try_from_secs_f64(sums.queue_seconds / sums.sample_count).unwrap_or_default();
+        let queue_delay = queue_delay.max(mean_queue_delay);
+        // Both are Little's law. The latency overstates the delay after a stall, and the rate beside a silent home.
+        let mut seconds_per_call = sums.seconds / sums.sample_count;
+        if queue_delay < LONG_QUEUE_DELAY {
+            seconds_per_call = seconds_per_call.min(sums.queue_seconds / sums.open_count);
+        } else {
+            self.peak_success_count = self.recent_success_count;
+        }
         let has_backlog =
             open_count.max(window.total_open_count / window.sample_count) >= MIN_BACKLOG_COUNT / 2;
         self.window_start_time = has_backlog.then_some(now);
@@ -157,8 +179,8 @@ impl DelayMeter {
             min_latency,
             queue_delay,
             delay_per_call: Duration::try_from_secs_f64(seconds_per_call).unwrap_or_default(),
-            success_interval: RECENT_RATE_DURATION.div_f64(self.recent_success_count.max(1.0)),
-            expiry_time: now.saturating_add(queue_delay.max(mean_queue_delay).max(MIN_LIFETIME)),
+            success_interval: RECENT_RATE_DURATION.div_f64(self.peak_success_count.max(1.0)),
+            expiry_time: now.saturating_add(queue_delay.max(MIN_LIFETIME)),
         };
     }
 }
@@ -173,7 +195,7 @@ mod tests {
         let (mut meter, mut now) = (DelayMeter::default(), Timestamp::ZERO);
         let mut finish_calls = |count, latency_ms, interval_ms| {
             now += Duration::from_millis(interval_ms);
-            (0..count).for_each(|_| meter.record_success(Duration::from_millis(latency_ms), OPEN_COUNT));
+            (0..count).for_each(|_| meter.record_success(Duration::from_millis(latency_ms), OPEN_COUNT, 1));
             meter.update_estimate(now, OPEN_COUNT)
         };
         finish_calls(1, 1, 0);

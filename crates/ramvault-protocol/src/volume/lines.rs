@@ -1,9 +1,18 @@
 //! Which sector has which line: allocation and release.
 
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
 use super::array::{ArrayWrites, WriteKind};
 use super::sectors::EntryKey;
 use super::{MAX_BATCH_SECTORS, OperationId, VolumeLayout, VolumeState, VolumeVersion};
-use crate::SectorIndex;
+use crate::{SectorIndex, Timestamp};
+
+/// A retry of the line waiters runs this many at a time, and a partial one ends once this many have found no line.
+const RETRY_CHUNK_LENGTH: usize = 64;
+/// A retry of all waiters delays the next such retry by this for each waiter, which is ten times its cost.
+const FULL_RETRY_INTERVAL_PER_WAITER: Duration = Duration::from_micros(2);
 
 /// The open operations, for which the homes' commands may be held back to fill batches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,8 +30,11 @@ pub(super) struct LinePool {
     /// The lines in use.
     pub dirty_count: usize,
     /// Writes that can go nowhere but to the cache array, and found no line.
-    pub waiters: Vec<OperationId>,
+    pub waiters: VecDeque<OperationId>,
     pub should_wake_waiters: bool,
+    full_retry_time: Timestamp,
+    /// Whether the last retry has left out waiters, which may need only the lines of another home.
+    has_skipped_waiters: bool,
     pub quota: usize,
     /// How many lines are reserved for each home.
     pub reserved_count: usize,
@@ -37,12 +49,18 @@ impl LinePool {
             free_lines: Vec::new(),
             last_sectors: vec![0; layout.line_count() as usize],
             dirty_count: 0,
-            waiters: Vec::new(),
+            waiters: VecDeque::new(),
+            full_retry_time: Timestamp::ZERO,
+            has_skipped_waiters: false,
             should_wake_waiters: false,
             quota: layout.compute_line_quota(),
             reserved_count,
             free_reserved_count: reserved_count * layout.home_count(),
         }
+    }
+
+    pub fn get_retry_deadline(&self) -> Option<Timestamp> {
+        self.has_skipped_waiters.then_some(self.full_retry_time)
     }
 
     /// The free lines that any home may take.
@@ -62,6 +80,10 @@ impl<C> VolumeState<C> {
     pub(super) fn has_lines_for(&self, id: OperationId) -> bool {
         let keys = self.scheduler[id].targets.iter().map(|target| target.entry);
         let homes = keys.filter(|&key| self.needs_line(key)).map(|key| self.sectors[key].location.home);
+        // Freed lines go to the waiters first.
+        if self.lines.should_wake_waiters && !self.lines.waiters.is_empty() {
+            return homes.count() == 0;
+        }
         let mut shared_count = self.lines.get_shared_count();
         for (index, home) in homes.clone().enumerate() {
             let dirty_count = self.arrays[home].dirty_count;
@@ -94,19 +116,31 @@ impl<C> VolumeState<C> {
     pub(super) fn wait_for_lines(&mut self, id: OperationId) {
         self.scheduler[id].is_waiting_for_lines = true;
         self.scheduler.block(id);
-        self.lines.waiters.push(id);
+        self.lines.waiters.push_back(id);
         self.evict_lines();
     }
 
-    /// Retries every write that waits for a line, if one has been freed. That is too slow to follow each commit,
-    /// so it runs at the latest when the outputs are polled.
+    /// Retries the writes that wait for a line, oldest first, if one has been freed. That is too slow to follow each
+    /// commit, so it runs at the latest when the outputs are polled.
     pub fn wake_line_waiters(&mut self) {
-        if std::mem::take(&mut self.lines.should_wake_waiters) && !self.lines.waiters.is_empty() {
-            for id in self.lines.waiters.drain(..) {
-                self.scheduler.wake(id);
-            }
+        let is_full_retry = self.lines.full_retry_time <= self.now;
+        if !(mem::take(&mut self.lines.should_wake_waiters)
+            || (is_full_retry && self.lines.has_skipped_waiters))
+        {
+            return;
+        }
+        let mut waiters = mem::take(&mut self.lines.waiters);
+        while !waiters.is_empty() && (is_full_retry || self.lines.waiters.len() < RETRY_CHUNK_LENGTH) {
+            waiters.drain(..waiters.len().min(RETRY_CHUNK_LENGTH)).for_each(|id| self.scheduler.wake(id));
             self.run_woken_operations();
         }
+        self.lines.has_skipped_waiters = !waiters.is_empty();
+        self.lines.waiters.drain(..).rev().for_each(|id| waiters.push_front(id));
+        if is_full_retry {
+            self.lines.full_retry_time =
+                self.now.saturating_add(FULL_RETRY_INTERVAL_PER_WAITER * waiters.len() as u32);
+        }
+        self.lines.waiters = waiters;
     }
 
     /// Gives each target a line. The caller must send them all in the cache array's next entry.
@@ -156,7 +190,7 @@ impl<C> VolumeState<C> {
         self.lines.free_lines.push(line);
         releases.push((line, None));
         if releases.len() == MAX_BATCH_SECTORS {
-            self.send_writes(cache, std::mem::take(releases));
+            self.send_writes(cache, mem::take(releases));
         }
     }
 }

@@ -45,9 +45,12 @@ impl<C> VolumeState<C> {
             self.delayed_operations.push(id);
         }
         // At a high rate, paused writes would take every remaining operation before the periodic scan.
-        let scan_interval = self.config.max_open_operations.div_ceil(ADMISSION_DIVISOR);
-        if (id.generation as usize).is_multiple_of(scan_interval) && self.may_exceed_paused_write_limit() {
-            self.lock_scan_time = Some(self.now);
+        self.unchecked_weight += self.scheduler[id].weight;
+        if self.unchecked_weight >= self.config.max_open_operations.div_ceil(ADMISSION_DIVISOR) {
+            self.unchecked_weight = 0;
+            if self.may_exceed_paused_write_limit() {
+                self.lock_scan_time = Some(self.now);
+            }
         }
     }
 
@@ -143,11 +146,11 @@ impl<C> VolumeState<C> {
             || self.arrays[home].silent_since.is_some_and(|since| since.saturating_add(timeout) <= self.now)
     }
 
-    /// Returns the writes that have their locks, and wait for a line or for the end of a pause.
+    /// Returns the writes that have their locks, and wait for a line, a write window or the end of a pause.
     fn list_blocked_writes(&self) -> BTreeSet<OperationId> {
         self.arrays
             .iter()
-            .flat_map(|state| &state.paused_writes)
+            .flat_map(|state| state.paused_writes.iter().chain(state.window_waiters.values()))
             .chain(&self.lines.waiters)
             .copied()
             .collect()
@@ -168,7 +171,7 @@ impl<C> VolumeState<C> {
     }
 
     fn may_exceed_paused_write_limit(&self) -> bool {
-        self.scheduler.get_open_count() > self.get_paused_write_limit()
+        self.scheduler.get_open_weight() > self.get_paused_write_limit()
             && ((0..self.layout.home_count()).any(|home| self.is_home_stalled(home))
                 || self.has_long_pause(self.layout.cache_array()))
     }
@@ -198,7 +201,12 @@ impl<C> VolumeState<C> {
         };
         let unsent_writes =
             self.scheduler.list_oldest_first().into_iter().filter(|&id| self.scheduler[id].has_locks);
-        for (id, array) in Vec::from_iter(unsent_writes.filter_map(find_paused_array).skip(max_count)) {
+        let mut weight = 0;
+        let excess_writes = unsent_writes.filter_map(find_paused_array).skip_while(|&(id, _)| {
+            weight += self.scheduler[id].weight;
+            weight <= max_count
+        });
+        for (id, array) in Vec::from_iter(excess_writes) {
             let cause =
                 self.get_reported_cause(array).unwrap_or_else(|| self.describe_timeout_after(array, timeout));
             self.expire_operation(id, VolumeError::Unavailable(cause));

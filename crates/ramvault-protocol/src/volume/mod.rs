@@ -65,9 +65,11 @@ mod timeout;
 mod unverified;
 mod update_many;
 mod version_proof;
+mod weight;
 mod write;
 mod write_back;
 mod write_back_queue;
+mod write_window;
 
 pub use backup_record::{BackupPolicy, BackupRecord, BackupState, RecipientId};
 pub use config::{VolumeConfig, WriteRouting};
@@ -95,3 +97,4 @@ pub use state::{VolumeCounters, VolumeState, VolumeStatus};
 pub use survey::ArraySurvey;
 pub use table_job::TableJob;
 pub use unverified::Acceptance;
+pub use weight::compute_call_weight;

@@ -16,8 +16,9 @@ const WAITER_DIVISOR: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Recovery {
-    /// Ascending by deadline.
-    waiters: VecDeque<(Timestamp, OperationId)>,
+    /// Ascending by deadline, each with its weight.
+    waiters: VecDeque<(Timestamp, OperationId, usize)>,
+    waiter_weight: usize,
     next_retry_time: Timestamp,
     /// Since when the array's writes have paused at the spare limit.
     pub paused_since: Option<Timestamp>,
@@ -44,18 +45,19 @@ impl<C> VolumeState<C> {
         let state = &self.arrays[array];
         self.needs_recovery(array)
             && !self.is_permanently_unavailable(array)
-            && state.recovery.waiters.len() < self.config.max_open_operations.div_ceil(WAITER_DIVISOR)
+            && state.recovery.waiter_weight < self.config.max_open_operations.div_ceil(WAITER_DIVISOR)
     }
 
     /// Blocks a new operation if `array` is reported unavailable.
     pub(super) fn wait_for_recovery(&mut self, array: usize, id: OperationId) {
         let needs_recovery = self.needs_recovery(array);
         let state = &mut self.arrays[array];
-        if !needs_recovery || state.recovery.waiters.back().is_some_and(|&(_, last)| last == id) {
+        if !needs_recovery || state.recovery.waiters.back().is_some_and(|&(_, last, _)| last == id) {
             return;
         }
         let deadline = self.now.saturating_add(RECOVERY_TIMEOUT);
-        state.recovery.waiters.push_back((deadline, id));
+        state.recovery.waiters.push_back((deadline, id, self.scheduler[id].weight));
+        state.recovery.waiter_weight += self.scheduler[id].weight;
         self.recovery_deadline.get_or_insert(deadline);
         self.scheduler.block(id);
         self.scheduler[id].recovering_array = Some(array);
@@ -67,7 +69,8 @@ impl<C> VolumeState<C> {
 
     pub(super) fn wake_recovery_waiters(&mut self, array: usize) {
         if !self.needs_recovery(array) {
-            for (_, id) in self.arrays[array].recovery.waiters.drain(..) {
+            self.arrays[array].recovery.waiter_weight = 0;
+            for (_, id, _) in self.arrays[array].recovery.waiters.drain(..) {
                 if self.scheduler.is_open(id) {
                     self.scheduler[id].recovering_array.take_if(|awaited| *awaited == array);
                     self.scheduler.wake(id);
@@ -81,9 +84,10 @@ impl<C> VolumeState<C> {
             return;
         }
         for array in 0..self.arrays.len() {
-            while let Some((_, id)) =
-                self.arrays[array].recovery.waiters.pop_front_if(|(deadline, _)| *deadline <= self.now)
+            while let Some((_, id, weight)) =
+                self.arrays[array].recovery.waiters.pop_front_if(|(deadline, ..)| *deadline <= self.now)
             {
+                self.arrays[array].recovery.waiter_weight -= weight;
                 if self.scheduler.is_open(id) {
                     // It may be in `attach_waiters` too.
                     self.scheduler.has_expired_waiters = true;
@@ -92,6 +96,6 @@ impl<C> VolumeState<C> {
             }
         }
         let first_waiters = self.arrays.iter().filter_map(|state| state.recovery.waiters.front());
-        self.recovery_deadline = first_waiters.map(|&(deadline, _)| deadline).min();
+        self.recovery_deadline = first_waiters.map(|&(deadline, ..)| deadline).min();
     }
 }

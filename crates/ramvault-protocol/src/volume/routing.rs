@@ -51,10 +51,13 @@ impl<C> VolumeState<C> {
         let targets = &self.scheduler[id].targets;
         if self.should_write_directly(id, cache) {
             let home = self.sectors[targets[0].entry].location.home;
-            return self.check_write_limit(home).map(|()| Some(home));
+            return Ok((!self.wait_for_write_window(id, home)?).then_some(home));
         }
 
-        self.check_write_limit(cache)?;
+        if self.wait_for_write_window(id, cache)? {
+            return Ok(None);
+        }
+        let targets = &self.scheduler[id].targets;
         for target in targets.iter().filter(|target| target.is_discard) {
             self.check_write_limit(self.sectors[target.entry].location.home)?;
         }

@@ -46,7 +46,9 @@ pub(super) struct OpenOperation<C> {
     /// `None` while an update is in `Step::AwaitDecision`.
     pub context: Option<C>,
     pub start_time: Timestamp,
-    /// The calls that were open at `start_time`.
+    /// See `compute_call_weight`.
+    pub weight: usize,
+    /// The weight of the calls that were open at `start_time`.
     pub preceding_count: usize,
     pub deadline: Timestamp,
     /// Set if the caller chose `deadline`.
@@ -85,6 +87,7 @@ pub(super) struct OpenOperation<C> {
 
 pub(super) struct Scheduler<C> {
     operations: Pool<OpenOperation<C>>,
+    open_weight: usize,
     runnable: VecDeque<OperationId>,
     /// The deadlines that callers chose, of open operations only.
     deadlines: BTreeSet<(Timestamp, OperationId)>,
@@ -102,6 +105,7 @@ impl<C> Scheduler<C> {
     pub fn new() -> Self {
         Self {
             operations: Pool::with_capacity(0),
+            open_weight: 0,
             runnable: VecDeque::new(),
             deadlines: BTreeSet::new(),
             has_expired_waiters: false,
@@ -115,12 +119,14 @@ impl<C> Scheduler<C> {
         deadline: Timestamp,
         targets: SmallVec<[Target; 1]>,
         step: Step,
+        weight: usize,
     ) -> OperationId {
         self.generation = self.generation.wrapping_add(1);
         let key = self.operations.insert(OpenOperation {
             context: None,
             start_time,
-            preceding_count: self.operations.len(),
+            weight,
+            preceding_count: self.open_weight,
             deadline,
             timeout: None,
             targets,
@@ -142,11 +148,13 @@ impl<C> Scheduler<C> {
             generation: self.generation,
             blocker_count: 0,
         });
+        self.open_weight += weight;
         OperationId { key, generation: self.generation }
     }
 
     pub fn remove(&mut self, id: OperationId) -> OpenOperation<C> {
         let operation = self.operations.remove(id.key);
+        self.open_weight -= operation.weight;
         if operation.timeout.is_some() {
             self.deadlines.remove(&(operation.deadline, id));
         }
@@ -170,6 +178,10 @@ impl<C> Scheduler<C> {
 
     pub fn get_open_count(&self) -> usize {
         self.operations.len()
+    }
+
+    pub fn get_open_weight(&self) -> usize {
+        self.open_weight
     }
 
     pub fn is_open(&self, id: OperationId) -> bool {

@@ -32,7 +32,7 @@ impl<C> VolumeState<C> {
         // Another quarter is divided among the homes, so that one fault refuses no call to a home that is only late.
         let is_within_reserve =
             || self.arrays[home].open_operation_count < limit.div_ceil(2 * self.layout.home_count());
-        if self.scheduler.get_open_count() < limit {
+        if self.scheduler.get_open_weight() < limit {
             return Ok(());
         }
         // A call that tests a reported home has its own limit, and must succeed if the fault has ended.
@@ -51,7 +51,7 @@ impl<C> VolumeState<C> {
     }
 
     /// At a high rate, a silent home takes every operation before it counts as stalled. It is late if an operation that
-    /// began after its last answer has succeeded.
+    /// began after its last answer has succeeded, or for a write, if it has paused at the spare limit.
     fn check_late_home_limit(
         &self,
         sector: u64,
@@ -59,10 +59,12 @@ impl<C> VolumeState<C> {
         access: SectorAccess,
     ) -> Result<(), VolumeError> {
         let (state, limit) = (&self.arrays[location.home], self.config.max_open_operations);
-        if self.scheduler.get_open_count() >= limit - limit / RESERVE_DIVISOR
+        let is_paused = state.members.is_spare_memory_full && !matches!(access, SectorAccess::Read);
+        let is_late = state.silent_since.is_some()
+            && is_later_generation(self.newest_success_generation, state.answer_generation);
+        if self.scheduler.get_open_weight() >= limit - limit / RESERVE_DIVISOR
             && state.open_operation_count * self.layout.home_count() > limit + limit / 2
-            && state.silent_since.is_some()
-            && is_later_generation(self.newest_success_generation, state.answer_generation)
+            && (is_late || is_paused)
             && self.would_wait_for_home(sector, location, access, true)
         {
             let array = self.layout.get_array_name(location.home);

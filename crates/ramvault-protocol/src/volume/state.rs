@@ -27,6 +27,7 @@ use super::sectors::{EntryKey, SectorTable};
 use super::snapshot::Snapshots;
 use super::update_many::DecisionBudget;
 use super::write_back::Eviction;
+use super::write_window::WriteWindow;
 use super::{
     ArraySurvey, Body, Completion, HomeLocation, OperationId, Outcome, ProbeReport, SnapshotId,
     UnavailableCause, VolumeConfig, VolumeError, VolumeLayout, VolumeVersion,
@@ -121,6 +122,7 @@ pub struct VolumeState<C> {
     pub(super) corrupt_sectors: SectorSet,
     /// The sum of the open operations' `write_count`.
     pub(super) awaited_write_count: usize,
+    pub(super) write_window: WriteWindow,
     /// The open operations with `is_direct`.
     pub(super) direct_operation_count: usize,
     /// When to look for expired operations next.
@@ -129,6 +131,8 @@ pub struct VolumeState<C> {
     pub(super) attach_lock_deadline: Option<Timestamp>,
     /// When to look next for operations that a silent home keeps ahead of others in a lock queue.
     pub(super) lock_scan_time: Option<Timestamp>,
+    /// The weight that was admitted since the last check of the paused writes.
+    pub(super) unchecked_weight: usize,
     pub(super) decision_budget: DecisionBudget,
     /// New operations that are queued for a lock whose owner waits for the recovery of an array that they do not need.
     pub(super) delayed_operations: Vec<OperationId>,
@@ -176,10 +180,12 @@ impl<C> VolumeState<C> {
             open_load_count: 0,
             corrupt_sectors: SectorSet::default(),
             awaited_write_count: 0,
+            write_window: WriteWindow::default(),
             direct_operation_count: 0,
             expiry_deadline: None,
             attach_lock_deadline: None,
             lock_scan_time: None,
+            unchecked_weight: 0,
             decision_budget: DecisionBudget::default(),
             delayed_operations: Vec::new(),
             recovery_deadline: None,
@@ -225,6 +231,11 @@ impl<C> VolumeState<C> {
         self.scheduler.get_open_count() + usize::from(self.get_lifecycle_deadline().is_some())
     }
 
+    /// Like `get_open_operation_count`, with each operation's [`compute_call_weight`](super::compute_call_weight).
+    pub fn get_open_weight(&self) -> usize {
+        self.scheduler.get_open_weight() + usize::from(self.get_lifecycle_deadline().is_some())
+    }
+
     /// The number of sectors in memory, for any reason.
     pub fn get_resident_count(&self) -> usize {
         self.sectors.get_sector_count()
@@ -256,6 +267,7 @@ impl<C> VolumeState<C> {
             ArrayEvent::Labels { labels, .. } => !labels.contains(&crate::Label::Unknown),
             event => matches!(event, ArrayEvent::Attached { .. } | ArrayEvent::Acknowledged { .. }),
         };
+        let is_commit = matches!(event, ArrayEvent::Acknowledged { .. });
         match event {
             ArrayEvent::Probed(probe) => self.handle_probe(array, probe),
             ArrayEvent::OwnerQuery { slot, query } => self.answer_standby(array, slot, query),
@@ -319,6 +331,9 @@ impl<C> VolumeState<C> {
             self.arrays[array].answer_generation = self.scheduler.get_generation();
         }
         self.finish_survey_if_complete();
+        if is_commit {
+            self.resume_window_waiters();
+        }
         self.run_woken_operations();
     }
 
@@ -388,11 +403,12 @@ impl<C> VolumeState<C> {
                     step: Step::Complete(result),
                     start_time,
                     preceding_count,
+                    weight,
                     ..
                 } = self.remove_operation(id)
                 {
                     if matches!(result, Ok(Outcome::Read(_) | Outcome::Written(_) | Outcome::Unchanged)) {
-                        self.delay_meter.record_success(self.now - start_time, preceding_count);
+                        self.delay_meter.record_success(self.now - start_time, preceding_count, weight);
                         if is_later_generation(id.generation, self.newest_success_generation) {
                             self.newest_success_generation = id.generation;
                         }
@@ -419,7 +435,7 @@ impl<C> VolumeState<C> {
         let operation = self.scheduler.remove(id);
         self.awaited_write_count -= operation.write_count;
         self.direct_operation_count -= usize::from(operation.is_direct);
-        operation.homes.iter().for_each(|&home| self.arrays[home].open_operation_count -= 1);
+        operation.homes.iter().for_each(|&home| self.arrays[home].open_operation_count -= operation.weight);
         for target in &operation.targets {
             self.sectors.unpin(target.entry);
         }

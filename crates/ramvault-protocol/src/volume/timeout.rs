@@ -27,6 +27,7 @@ impl<C> VolumeState<C> {
             self.expiry_deadline,
             self.attach_lock_deadline,
             self.lock_scan_time,
+            self.lines.get_retry_deadline(),
             self.decision_budget.has_waiters().then_some(self.now),
             self.delayed_operations.first().map(|_| self.now),
             self.recovery_deadline,
@@ -57,6 +58,9 @@ impl<C> VolumeState<C> {
             self.expire_operations();
         }
         self.renew_decision_budget();
+        if is_due(self.lines.get_retry_deadline(), self.now) {
+            self.wake_line_waiters();
+        }
         self.run_woken_operations();
     }
 
@@ -106,6 +110,7 @@ impl<C> VolumeState<C> {
             array.confirmations.remove_closed_waiters(scheduler);
             array.stable_waits.remove_closed_waiters(scheduler);
             array.paused_writes.retain(|&id| scheduler.is_open(id));
+            array.window_waiters.retain(|_, id| scheduler.is_open(*id));
             array.attach_waiters.retain(|&id| scheduler.is_open(id));
         }
     }

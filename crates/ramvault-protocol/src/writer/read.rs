@@ -24,7 +24,7 @@ use crate::{
 /// The replies to this many batches of labels or headers are under half the bytes of one batch of whole sectors.
 const LABEL_BATCH_FACTOR: usize = 4;
 
-/// After this many retries, a batch that waits for members beyond its quorum no longer holds the queue back.
+/// After this many retries, a batch that waits for members beyond its quorum moves its reads to the end of the queue.
 const SUSPECT_RETRY_COUNT: u32 = 4;
 
 /// The answers to a batch of at most this many sectors are too small to fill a link, so it is repeated on a timer.
@@ -109,7 +109,7 @@ impl ReadBatch {
 
 #[derive(Default)]
 pub(super) struct Reads {
-    /// Ascending by deadline.
+    /// Ascending by deadline, except for suspect reads that have yielded to the others.
     queue: VecDeque<Read>,
     batches: Vec<ReadBatch>,
     window: ReadWindow,
@@ -420,8 +420,14 @@ impl ArrayWriter {
             && self.reads.batches.iter().all(|other| other.is_suspect)
             && !self.reads.queue.is_empty();
         let unavailable = ReadError::Unavailable(self.describe_unavailability());
-        for read in batch.reads.extract_if(.., |read| is_blocking || read.deadline <= self.now) {
+        for read in batch.reads.extract_if(.., |read| read.deadline <= self.now) {
             read.report_result(Err(unavailable), &mut self.events);
+        }
+        if is_blocking {
+            return self
+                .reads
+                .queue
+                .extend(batch.reads.into_iter().map(|read| Read { overtaking_value: None, ..read }));
         }
         let Some(deadline) = batch.reads.iter().map(|read| read.deadline).min() else { return };
 

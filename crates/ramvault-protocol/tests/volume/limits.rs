@@ -65,6 +65,49 @@ fn timed_out_writes_count_against_the_write_limit() {
 }
 
 #[test]
+fn a_batch_counts_toward_max_open_operations_by_its_sectors() {
+    for (max_open_operations, expected_count) in [(65_536, 1_024), (16_384, 1_024), (100, 100)] {
+        let config = VolumeConfig { max_open_operations, ..VolumeConfig::default() };
+        let mut simulation = Simulation::new(64, 2, 1024, config);
+        let (signer, sectors) = (simulation.attach_signer(), Vec::from_iter(0..64));
+        let updates = Vec::from_iter((0..1_100).map(|_| simulation.begin_update_many(signer, &sectors)));
+        let open_count = updates.iter().filter(|&&update| simulation.get_result(update).is_none()).count();
+        assert_eq!(open_count, expected_count, "max_open_operations is {max_open_operations}");
+    }
+}
+
+#[test]
+fn the_batches_of_a_silent_home_leave_sectors_for_the_other_homes() {
+    let mut simulation = Simulation::new(1024, 4, 1024, VolumeConfig::default());
+    let signer = simulation.attach_signer();
+    let [silent_sectors, other_sectors] = [0, 1].map(|home| simulation.find_sectors(home)[..64].to_vec());
+    simulation.begin_update_many(signer, &silent_sectors);
+    simulation.advance_time(signer, 2 * SECOND);
+    (0..1_100).for_each(|_| _ = simulation.begin_update_many(signer, &silent_sectors));
+    let batch = simulation.write_batch(signer, &other_sectors);
+    simulation.run_arrays(signer, &[1, 4]);
+    simulation.get_written_version(batch);
+}
+
+#[test]
+fn a_batch_gets_its_reserved_lines_behind_many_waiters_of_a_silent_home() {
+    let mut simulation = Simulation::new(8_192, 3, 256, VolumeConfig::default());
+    let signer = simulation.attach_signer();
+    let [silent, first, second] = [0, 1, 2].map(|home| simulation.find_sectors(home));
+    for index in 0..1_000 {
+        simulation.write_batch(signer, &[silent[index], first[index]]);
+    }
+    let batches = Vec::from_iter(
+        (0..300).map(|index| simulation.write_batch(signer, &[first[1_000 + index], second[index]])),
+    );
+    for _ in 0..100 {
+        simulation.run_arrays(signer, &[1, 2, 3]);
+        simulation.advance_time(signer, SECOND / 200);
+    }
+    batches.into_iter().for_each(|batch| _ = simulation.get_written_version(batch));
+}
+
+#[test]
 fn a_silent_home_cannot_fill_the_cache_array() {
     let mut simulation = create_simulation(WriteRouting::AlwaysCache);
     let signer = simulation.attach_signer();

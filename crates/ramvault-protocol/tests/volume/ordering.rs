@@ -143,7 +143,8 @@ fn slow_decisions_do_not_make_a_home_look_silent() {
 
 #[test]
 fn the_interval_of_lock_scans_grows_with_the_locked_sectors() {
-    let mut simulation = Simulation::new(64, 2, 1024, VolumeConfig::default());
+    let config = VolumeConfig { max_open_operations: 1 << 20, ..VolumeConfig::default() };
+    let mut simulation = Simulation::new(64, 2, 1024, config);
     let signer = simulation.attach_signer();
     let sectors = Vec::from_iter(0..64);
     (0..4_000).for_each(|_| _ = simulation.begin_update_many(signer, &sectors));
@@ -401,6 +402,19 @@ fn a_burst_of_writes_to_a_paused_home_refuses_no_call_to_another() {
             simulation.run_all_arrays(signer);
             assert!(matches!(simulation.get_result(read), Some(Ok(_))), "{:?}", simulation.get_result(read));
         }
+    }
+}
+
+#[test]
+fn the_first_second_of_a_pause_refuses_no_call_to_another_home() {
+    let mut simulation = Simulation::new(64, 2, 16, create_direct_config(64));
+    let (signer, sectors) = (simulation.attach_signer(), simulation.find_sectors(1));
+    set_array_paused(&mut simulation, signer, 1, true);
+    for index in 0..256 {
+        simulation.write(signer, sectors[index % 16]);
+        let write = simulation.write(signer, simulation.find_sectors(0)[0]);
+        simulation.run_all_arrays(signer);
+        simulation.get_written_version(write);
     }
 }
 

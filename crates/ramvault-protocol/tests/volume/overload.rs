@@ -33,9 +33,14 @@ struct Tally {
     unknown_count: u32,
 }
 
+enum Context {
+    /// The time at which half of the call's timeout has passed.
+    Call(Option<Duration>),
+    Update(OperationId),
+}
+
 struct Load {
-    /// A call's context is the time at which half of its timeout has passed.
-    state: VolumeState<Option<Duration>>,
+    state: VolumeState<Context>,
     arrays: Vec<(ModelArray, Connection)>,
     now: Duration,
     /// The link's time for one sector.
@@ -47,6 +52,8 @@ struct Load {
     /// No `WaitStable` is answered, as beside a paused member.
     is_stable_held: bool,
     is_reading: bool,
+    /// Above 1, the calls are updates of this many sectors.
+    batch_length: u64,
     /// If set, the calls are updates. Their functions run in turn, also after their deadline, and each takes this long.
     function_duration: Option<Duration>,
     /// When each update's function returns.
@@ -59,7 +66,16 @@ struct Load {
 
 impl Load {
     fn start(capacity_per_second: u32, round_trip: Duration) -> Self {
-        let layout = VolumeLayout::new(SECTOR_COUNT.into(), CACHE, LINE_COUNT, 8, [7; 16]).unwrap();
+        Self::start_with_shape(capacity_per_second, round_trip, SECTOR_COUNT, LINE_COUNT)
+    }
+
+    fn start_with_shape(
+        capacity_per_second: u32,
+        round_trip: Duration,
+        sector_count: u32,
+        line_count: u32,
+    ) -> Self {
+        let layout = VolumeLayout::new(sector_count.into(), CACHE, line_count, 8, [7; 16]).unwrap();
         let config = VolumeConfig {
             write_routing: WriteRouting::AlwaysDirect,
             read_cache_sectors: 0,
@@ -68,9 +84,9 @@ impl Load {
         };
         let mut load = Self {
             state: VolumeState::new(layout, config, Duration::ZERO),
-            arrays: [SECTOR_COUNT; CACHE]
+            arrays: [sector_count; CACHE]
                 .into_iter()
-                .chain([LINE_COUNT])
+                .chain([line_count])
                 .map(|count| (ModelArray::new(count), Connection::default()))
                 .collect(),
             now: Duration::ZERO,
@@ -81,6 +97,7 @@ impl Load {
             silent_arrays: 0..0,
             is_stable_held: false,
             is_reading: false,
+            batch_length: 1,
             function_duration: None,
             open_functions: VecDeque::new(),
             caller_idle_time: Duration::ZERO,
@@ -97,15 +114,26 @@ impl Load {
     fn submit_call(&mut self, timeout: Option<Duration>) {
         self.call_count += 1;
         let (open_count, default_timeout) =
-            (self.state.get_open_operation_count(), self.state.get_config().operation_timeout);
+            (self.state.get_open_weight(), self.state.get_config().operation_timeout);
         if open_count >= self.state.get_config().max_open_operations
             || self.estimate.check_call(self.now, open_count, timeout.unwrap_or(default_timeout)).is_err()
         {
             return self.tally.refusal_count += 1;
         }
         let sector = self.call_count * 2_654_435_761 % u64::from(SECTOR_COUNT);
+        if self.batch_length > 1 {
+            let capacity = self.state.get_layout().capacity();
+            let sectors = Vec::from_iter(
+                (0..self.batch_length).map(|index| (self.call_count * self.batch_length + index) % capacity),
+            );
+            match self.state.begin_update_many(self.now, &sectors, Context::Update) {
+                Ok(id) => self.state.set_deadline(id, timeout.map(|timeout| self.now + timeout)),
+                Err(_) => self.tally.refusal_count += 1,
+            }
+            return;
+        }
         if let Some(duration) = self.function_duration {
-            let id = self.state.begin_update(self.now, sector, |_| None).unwrap().id;
+            let id = self.state.begin_update(self.now, sector, Context::Update).unwrap().id;
             self.state.set_deadline(id, timeout.map(|timeout| self.now + timeout));
             self.caller_idle_time = self.caller_idle_time.max(self.now + self.round_trip * 2) + duration;
             return self.open_functions.push_back((self.caller_idle_time, id));
@@ -120,7 +148,7 @@ impl Load {
             self.now,
             operation,
             timeout.map(|timeout| self.now + timeout),
-            timeout.map(|timeout| self.now + timeout / 2),
+            Context::Call(timeout.map(|timeout| self.now + timeout / 2)),
         );
     }
 
@@ -131,10 +159,16 @@ impl Load {
             {
                 continue;
             }
-            let has_sector = matches!(command, ArrayCommand::Write { .. } | ArrayCommand::Read { .. });
+            let sector_count = match &command {
+                ArrayCommand::Write { writes, .. } => {
+                    writes.iter().filter(|(_, value)| value.is_some()).count()
+                }
+                command => usize::from(matches!(command, ArrayCommand::Read { .. })),
+            };
             let mut time = self.now;
-            if has_sector {
-                self.link_idle_time = self.link_idle_time.max(self.now) + self.service_time;
+            if matches!(command, ArrayCommand::Write { .. } | ArrayCommand::Read { .. }) {
+                self.link_idle_time =
+                    self.link_idle_time.max(self.now) + self.service_time * sector_count as u32;
                 time = self.link_idle_time;
             }
             let (model, connection) = &mut self.arrays[array];
@@ -151,21 +185,33 @@ impl Load {
         }
         self.state.handle_timeout(self.now);
         while let Some((_, id)) = self.open_functions.pop_front_if(|(time, _)| *time <= self.now) {
-            self.state.finish_update(self.now, id, UpdateDecision::Keep, None);
+            self.state.finish_update(self.now, id, UpdateDecision::Keep, Context::Call(None));
         }
         while let Some(completion) = self.state.poll_completion() {
             match completion.result {
                 Ok(Outcome::UpdateReady(_)) => {}
+                Ok(Outcome::UpdateManyReady(values)) => {
+                    let Context::Update(id) = completion.context else {
+                        panic!("expected an update's context")
+                    };
+                    let decision = UpdateDecision::Write(Arc::new(SecretBytes::zeroed(8).into()));
+                    self.state.finish_update_many(
+                        self.now,
+                        id,
+                        vec![decision; values.len()],
+                        Context::Call(None),
+                    );
+                }
                 Ok(_) => {
                     self.tally.success_count += 1;
                     self.tally.slow_count +=
-                        u32::from(completion.context.is_some_and(|time| time < self.now));
+                        u32::from(matches!(completion.context, Context::Call(Some(time)) if time < self.now));
                 }
                 Err(VolumeError::OutcomeUnknown(_)) => self.tally.unknown_count += 1,
                 Err(_) => self.tally.failure_count += 1,
             }
         }
-        self.estimate = self.state.update_delay_estimate(self.state.get_open_operation_count());
+        self.estimate = self.state.update_delay_estimate(self.state.get_open_weight());
     }
 
     /// Returns the calls that have ended since the last run.
@@ -213,6 +259,24 @@ fn an_overload_keeps_its_goodput_and_is_refused_at_once() {
     }
 }
 
+/// The link carries each sector three times: its load, its line and its write-back.
+#[test]
+fn an_overload_of_cold_batches_keeps_its_goodput() {
+    const SECTOR_RATE: u32 = 6_400;
+    for (batch_length, factor) in [(8, 2), (64, 10)] {
+        for timeout in [None, Some(100 * MILLISECOND)] {
+            let load = Load::start_with_shape(3 * SECTOR_RATE, MILLISECOND, 131_072, 2_048);
+            let (mut load, capacity) =
+                (Load { batch_length: batch_length.into(), ..load }, SECTOR_RATE / batch_length);
+            load.run(capacity * factor, timeout, Duration::from_secs(if timeout.is_some() { 1 } else { 10 }));
+            let tally = load.run(capacity * factor, timeout, Duration::from_secs(4));
+            let context = format!("{factor} times {capacity}/s, timeout {timeout:?}: {tally:?}");
+            assert!(tally.success_count * 10 >= capacity * 4 * 9, "{context}");
+            assert!((tally.failure_count + tally.unknown_count) * 20 < tally.success_count, "{context}");
+        }
+    }
+}
+
 #[test]
 fn a_sustainable_load_is_admitted_again_after_an_overload() {
     let mut load = Load::start(20_000, MILLISECOND);
@@ -252,7 +316,9 @@ fn a_stall_refuses_no_call_that_can_outlast_it() {
 
 #[test]
 fn a_stall_that_lets_a_few_answers_through_refuses_no_call() {
-    for (rate, stall_ms) in [(20_000, 400), (20_000, 500), (2_000, 600)] {
+    for (rate, stall_ms) in
+        [(20_000, 400), (20_000, 500), (2_000, 600), (20_000, 1_200), (20_000, 2_500), (500, 2_500)]
+    {
         for (is_reading, round_trip_ms) in [(false, 2), (true, 2), (false, 8), (true, 8)] {
             let mut load = Load { is_reading, ..Load::start(69_000, round_trip_ms * MILLISECOND) };
             let mut error_count = load.run(rate, None, 500 * MILLISECOND).count_errors();
@@ -272,15 +338,24 @@ fn a_stall_that_lets_a_few_answers_through_refuses_no_call() {
     }
 }
 
+/// The first calls are admitted, because a stall begins in the same way. They must fail without effect.
 #[test]
 fn a_lasting_slowdown_is_refused_like_an_overload() {
-    for capacity in [2_000, 1_000, 600] {
+    for (capacity, late_percent) in [(2_000, 1), (1_000, 1), (600, 1), (400, 5), (200, 5)] {
         let mut load = Load::start(20_000, MILLISECOND);
         load.run(4_000, None, Duration::from_secs(5));
         load.service_time = Duration::from_secs(1) / capacity;
-        let tally = load.run(4_000, None, Duration::from_secs(10));
-        assert!(tally.success_count >= capacity * 10 && tally.unknown_count == 0, "{capacity}/s: {tally:?}");
-        assert!(tally.failure_count * 100 < tally.refusal_count, "{capacity}/s: {tally:?}");
+        let tallies = [(); 3].map(|()| load.run(4_000, None, Duration::from_secs(10)));
+        for tally in tallies {
+            assert!(
+                tally.success_count >= capacity * 10 && tally.unknown_count == 0,
+                "{capacity}/s: {tally:?}"
+            );
+        }
+        assert!(
+            tallies[2].failure_count * 100 < tallies[2].refusal_count * late_percent,
+            "{capacity}/s: {tallies:?}"
+        );
     }
 }
 
@@ -299,7 +374,12 @@ fn erasures_that_wait_for_a_paused_member_are_no_backlog() {
     for _ in 0..500 {
         for sector in 0..2 {
             let erasure = Operation::WaitErased { sector, version: VolumeVersion::UNWRITTEN };
-            load.state.submit_with_deadline(load.now, erasure, Some(load.now + 100 * INTERVAL), None);
+            load.state.submit_with_deadline(
+                load.now,
+                erasure,
+                Some(load.now + 100 * INTERVAL),
+                Context::Call(None),
+            );
         }
         load.submit_call(Some(Duration::from_secs(1)));
         let tally = load.run(0, None, INTERVAL);

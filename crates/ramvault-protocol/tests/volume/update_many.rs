@@ -202,9 +202,7 @@ fn a_queue_of_large_updates_lets_the_timers_run_between_its_functions() {
     assert_eq!(turn_count, 7);
 }
 
-/// Open bug: admission counts calls and not sectors, so under overload most functions run for nothing.
 #[test]
-#[should_panic(expected = "updates were refused after their function had run")]
 fn an_update_above_the_write_limit_is_refused_before_its_function_runs() {
     let config = VolumeConfig {
         max_open_writes: 16,

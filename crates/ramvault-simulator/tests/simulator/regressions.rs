@@ -536,9 +536,8 @@ fn seeds_with_a_version_5_signer_keep_every_invariant() {
     }
 }
 
-/// The schedule of seed 4102701638 on 5bf34ebc. Open bug: journal/bugs/suspect-read-is-refused-before-its-timeout.md.
+/// The schedule of seed 4102701638 on 5bf34ebc.
 #[test]
-#[should_panic(expected = "the read is refused before its timeout")]
 fn a_suspect_read_in_a_full_window_waits_for_a_lagging_member() {
     let mut config = ClusterConfig::new(4, 1);
     config.writer.limits.read_batches = 1;

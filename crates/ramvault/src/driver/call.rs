@@ -75,6 +75,10 @@ impl Input {
         }
     }
 
+    pub fn get_sector_count(&self) -> usize {
+        if let Self::Call { call, .. } = self { call.get_sector_count() } else { 1 }
+    }
+
     pub fn get_finished_update(&self) -> Option<OperationId> {
         if let Self::FinishUpdate { id, .. } = self { Some(*id) } else { None }
     }
@@ -99,6 +103,14 @@ pub(super) enum Call {
 }
 
 impl Call {
+    pub fn get_sector_count(&self) -> usize {
+        match self {
+            Self::Operation(Ok(Operation::WriteBatch(writes)), _) => writes.len(),
+            Self::UpdateMany(sectors, ..) => sectors.len(),
+            _ => 1,
+        }
+    }
+
     pub fn create_refusal(self, error: Error) -> Answer {
         match self {
             Self::Operation(_, sender) | Self::UpdateMany(_, _, sender) => {

@@ -89,17 +89,17 @@ impl Owner {
     /// A caller that has its answer finds its slot free and its operation counted.
     pub fn deliver_answers(&mut self, arrays: &mut impl Arrays) {
         self.volume.take_released_bodies(&mut self.deliveries.next.released_bodies);
-        let open_count = self.volume.get_open_operation_count();
-        if open_count != self.admitted_count {
-            self.driver.admitted_count.fetch_add(open_count.wrapping_sub(self.admitted_count), SeqCst);
-            self.admitted_count = open_count;
+        let open_weight = self.volume.get_open_weight();
+        if open_weight != self.admitted_count {
+            self.driver.admitted_count.fetch_add(open_weight.wrapping_sub(self.admitted_count), SeqCst);
+            self.admitted_count = open_weight;
         }
         if let Some(watch) = self.memory_watch.as_mut().filter(|_| self.volume.is_serving_callers()) {
             watch.start();
         }
         let estimate = self.volume.update_delay_estimate(self.driver.admitted_count.load(SeqCst));
         self.driver.delay_estimate.store(estimate);
-        self.publish_metrics(open_count);
+        self.publish_metrics(self.volume.get_open_operation_count());
         self.deliveries.flush(|delivery| arrays.start_delivery(delivery));
         if *self.volume.get_status() != VolumeStatus::Attaching
             && let Some(sender) = self.attach_sender.take()

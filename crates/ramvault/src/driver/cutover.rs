@@ -108,7 +108,9 @@ impl Owner {
         );
         if let Some(successor) = self.driver.successor.get().filter(|_| !needs_wipe || self.volume.is_wiped())
         {
-            self.admitted_count += usize::from(matches!(input, Input::Call { .. }));
+            if let Input::Call { call, .. } = &input {
+                self.admitted_count += self.driver.compute_weight(call);
+            }
             return self.driver.forward_input(input, successor);
         }
         let has_retired = matches!(self.volume.get_status(), VolumeStatus::Failed(_));

@@ -65,8 +65,23 @@ impl<T> Sender<T> {
 impl<T> Receiver<T> {
     /// Appends at most `limit` messages to `output`.
     pub fn receive_messages(&self, limit: usize, output: &mut Vec<T>) {
-        let previous_length = output.len();
-        output.extend(std::iter::from_fn(|| self.queue.try_recv().ok()).take(limit));
+        self.receive_weighted_messages(limit, |_| 1, output);
+    }
+
+    /// Appends messages to `output` until their weights reach `limit`.
+    pub fn receive_weighted_messages(
+        &self,
+        limit: usize,
+        get_weight: impl Fn(&T) -> usize,
+        output: &mut Vec<T>,
+    ) {
+        let (previous_length, mut weight) = (output.len(), 0);
+        while weight < limit
+            && let Ok(message) = self.queue.try_recv()
+        {
+            weight += get_weight(&message);
+            output.push(message);
+        }
         if output.len() > previous_length {
             self.state.fetch_sub((output.len() - previous_length) * MESSAGE, SeqCst);
         }

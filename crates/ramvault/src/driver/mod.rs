@@ -41,7 +41,7 @@ use std::time::{Duration, Instant};
 
 use futures_channel::oneshot;
 use ramvault_protocol::Timestamp;
-use ramvault_protocol::volume::{Operation, OperationId, UpdateDecision};
+use ramvault_protocol::volume::{Operation, OperationId, UpdateDecision, compute_call_weight};
 #[cfg(test)]
 use shuttle::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
@@ -60,7 +60,7 @@ pub(crate) struct Driver {
     clock_origin: Instant,
     process_id: u32,
     inputs: mailbox::Sender<Input>,
-    /// The calls in `inputs` plus the open operations.
+    /// The weight of the calls in `inputs` and of the open operations.
     admitted_count: AtomicUsize,
     max_open_operations: usize,
     operation_timeout: Duration,
@@ -120,6 +120,25 @@ impl Driver {
         receiver
     }
 
+    /// Like `submit`, but does not copy the bodies of a batch that it refuses as overloaded.
+    pub fn submit_batch(
+        &self,
+        create_operation: impl FnOnce() -> Result<Operation, Error>,
+        deadline: Option<Instant>,
+    ) -> OutcomeReceiver {
+        let count = self.admitted_count.load(SeqCst);
+        if let Err(cause) = self.check_admission(self.get_time(), self.convert_deadline(deadline), count)
+            && !self.inputs.is_closed()
+            && !self.is_forked()
+        {
+            let (sender, receiver) = oneshot::channel();
+            self.refusal_count.fetch_add(1, SeqCst);
+            drop(sender.send(Err(Error::Overloaded { cause })));
+            return receiver;
+        }
+        self.submit(create_operation(), deadline)
+    }
+
     /// Dropping the future or its result unlocks the sector.
     pub async fn begin_update(
         self: &Arc<Self>,
@@ -143,11 +162,18 @@ impl Driver {
         receiver
     }
 
+    fn convert_deadline(&self, deadline: Option<Instant>) -> Option<Timestamp> {
+        deadline.map(|deadline| deadline.saturating_duration_since(self.clock_origin))
+    }
+
+    fn compute_weight(&self, call: &Call) -> usize {
+        compute_call_weight(call.get_sector_count(), self.max_open_operations)
+    }
+
     fn send_call(&self, call: Call, deadline: Option<Instant>) {
-        let deadline = deadline.map(|deadline| deadline.saturating_duration_since(self.clock_origin));
-        let submit_time = self.get_time();
+        let (deadline, submit_time) = (self.convert_deadline(deadline), self.get_time());
         if !self.inputs.is_closed()
-            && let Err(cause) = self.admit_call(submit_time, deadline)
+            && let Err(cause) = self.admit_call(submit_time, deadline, self.compute_weight(&call))
             && !self.is_forked()
         {
             self.refusal_count.fetch_add(1, SeqCst);
@@ -157,18 +183,27 @@ impl Driver {
     }
 
     /// Refuses on the caller's thread, because the volume thread's time is what an overloaded volume lacks.
-    fn admit_call(&self, now: Timestamp, deadline: Option<Timestamp>) -> Result<(), Overload> {
-        let timeout = deadline.map_or(self.operation_timeout, |deadline| deadline.saturating_sub(now));
-        let (estimate, limit) = (self.delay_estimate.load(), self.max_open_operations);
+    fn admit_call(&self, now: Timestamp, deadline: Option<Timestamp>, weight: usize) -> Result<(), Overload> {
         let mut result = Ok(());
         let _ = self.admitted_count.fetch_update(SeqCst, SeqCst, |count| {
-            result = match count < limit {
-                true => estimate.check_call(now, count, timeout),
-                false => Err(Overload::OpenOperations { limit }),
-            };
-            result.is_ok().then(|| count + 1)
+            result = self.check_admission(now, deadline, count);
+            result.is_ok().then(|| count + weight)
         });
         result
+    }
+
+    /// It ignores the call's own weight, or small calls would starve large ones.
+    fn check_admission(
+        &self,
+        now: Timestamp,
+        deadline: Option<Timestamp>,
+        admitted_count: usize,
+    ) -> Result<(), Overload> {
+        if admitted_count >= self.max_open_operations {
+            return Err(Overload::OpenOperations { limit: self.max_open_operations });
+        }
+        let timeout = deadline.map_or(self.operation_timeout, |deadline| deadline.saturating_sub(now));
+        self.delay_estimate.load().check_call(now, admitted_count, timeout)
     }
 
     fn send_input(&self, input: Input) {

@@ -27,6 +27,8 @@ use crate::metrics::Metrics;
 
 /// Bounds how long a flood of calls keeps the thread from its sockets.
 const MAX_INPUTS_PER_ITERATION: usize = 256;
+/// A batch counts as one input for each this many of its sectors.
+const SECTORS_PER_INPUT: usize = 4;
 /// What one prefetch loads must stay in the first-level cache.
 const PREFETCH_CHUNK_LENGTH: usize = 32;
 
@@ -118,9 +120,10 @@ impl Owner {
         let (mut deadline, mut polling_deadline) = (Timestamp::ZERO, Timestamp::ZERO);
         loop {
             arrays.receive(self.driver.get_time(), &mut reports);
-            // Each iteration retries all line waiters, so a fixed limit would admit a burst in quadratic time.
+            // An iteration may retry all line waiters, so a fixed limit would admit a burst in quadratic time.
             let input_limit = MAX_INPUTS_PER_ITERATION.max(self.volume.get_line_waiter_count());
-            mailbox.receive_messages(input_limit, &mut inputs);
+            let get_weight = |input: &Input| input.get_sector_count().div_ceil(SECTORS_PER_INPUT).max(1);
+            mailbox.receive_weighted_messages(input_limit, get_weight, &mut inputs);
             // After the calls were stamped, so that one whose deadline had passed by then is refused.
             let now = self.driver.get_time();
             if !inputs.is_empty() {
@@ -215,7 +218,7 @@ impl Owner {
     pub fn apply_input(&mut self, now: Timestamp, input: Input) {
         match input {
             Input::Call { call, submit_time, deadline } => {
-                self.admitted_count += 1;
+                self.admitted_count += self.driver.compute_weight(&call);
                 self.volume.record_input_delay(now.saturating_sub(submit_time));
                 if self.is_closing() {
                     self.deliveries.next.answers.push(call.create_refusal(Error::Closed));

@@ -137,8 +137,12 @@ fn start_driver(max_open_operations: usize, should_fail_on_write: bool) -> (Arc<
     let (sender, inputs) = create_mailbox(event.create_wake_function());
     let driver = Arc::new(Driver::new(max_open_operations, sender));
     let layout = VolumeLayout::new(4, 1, 4, BODY_BYTES, [0; 16]).unwrap();
-    let config =
-        VolumeConfig { attach_timeout: NO_TIMEOUT, operation_timeout: NO_TIMEOUT, ..Default::default() };
+    let config = VolumeConfig {
+        attach_timeout: NO_TIMEOUT,
+        operation_timeout: NO_TIMEOUT,
+        max_open_operations,
+        ..Default::default()
+    };
     let volume = VolumeState::new(layout, config, Timestamp::ZERO);
     let (owner, attach) = Owner::new(Arc::clone(&driver), volume, Duration::ZERO);
     let arrays = ModelArrays::start(event, should_fail_on_write);
