@@ -8,10 +8,12 @@
 2. `max_open_writes` refused a write only at its send, after its loads and its function.
 3. The delay estimate admits every call behind fewer than 64 others. Those were 4,096 sectors, which can take longer than a deadline.
 4. Each iteration retried every write that waited for a line, and a newer write could take a line between its release and that retry.
+5. To explain a timeout, the volume visited every sector of the owner of each lock. A later model tester let 16,000 such updates time out on a slow link, which blocked the thread for 3 to 4 s of CPU time.
 
 ## Fix
 
 - A call has a weight, which is its sectors at the default `max_open_operations`. The limit, the shares of silent homes and the delay estimate count weights. A lower limit still admits 65,536 sectors, so a program that has set one keeps its batches.
+- A timeout's explanation visits each owner's distinct homes.
 - `write_batch` checks the limit before it copies its bodies.
 - At `max_open_writes` a write [waits unsent](../overload.md#the-write-window).
 - An iteration takes calls of at most 1,024 sectors, unless more writes wait for a line. Their retry ends after 64 failures. All are retried at an interval of 2 us per waiter, so the waiters of a silent home hold no other back for longer.

@@ -22,6 +22,8 @@ pub(super) struct Recovery {
     next_retry_time: Timestamp,
     /// Since when the array's writes have paused at the spare limit.
     pub paused_since: Option<Timestamp>,
+    /// The newest operation's generation at that time.
+    pub pause_generation: u32,
     /// Whether this home's attach has had to wait for the previous signer, which `attach_timeout` does not cover.
     pub has_awaited_restore: bool,
 }

@@ -51,7 +51,7 @@ impl<C> VolumeState<C> {
     }
 
     /// At a high rate, a silent home takes every operation before it counts as stalled. It is late if an operation that
-    /// began after its last answer has succeeded, or for a write, if it has paused at the spare limit.
+    /// began after its last answer has succeeded, or for a write, one that began during its pause at the spare limit.
     fn check_late_home_limit(
         &self,
         sector: u64,
@@ -59,7 +59,8 @@ impl<C> VolumeState<C> {
         access: SectorAccess,
     ) -> Result<(), VolumeError> {
         let (state, limit) = (&self.arrays[location.home], self.config.max_open_operations);
-        let is_paused = state.members.is_spare_memory_full && !matches!(access, SectorAccess::Read);
+        let is_paused = state.members.is_spare_memory_full && !matches!(access, SectorAccess::Read)
+            && is_later_generation(self.newest_success_generation, state.recovery.pause_generation);
         let is_late = state.silent_since.is_some()
             && is_later_generation(self.newest_success_generation, state.answer_generation);
         if self.scheduler.get_open_weight() >= limit - limit / RESERVE_DIVISOR
