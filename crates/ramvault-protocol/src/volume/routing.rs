@@ -33,7 +33,7 @@ impl<C> VolumeState<C> {
             state.paused_writes.drain(..).for_each(|id| self.scheduler.wake(id));
         } else if !was_paused {
             state.recovery.paused_since = Some(self.now);
- state.recovery.pause_generation = self.scheduler.get_generation();
+            state.recovery.pause_generation = self.scheduler.get_generation();
             self.commands.push_back((array, ArrayCommand::FinishQueuedWrites));
         }
     }

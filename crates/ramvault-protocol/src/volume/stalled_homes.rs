@@ -59,7 +59,8 @@ impl<C> VolumeState<C> {
         access: SectorAccess,
     ) -> Result<(), VolumeError> {
         let (state, limit) = (&self.arrays[location.home], self.config.max_open_operations);
-        let is_paused = state.members.is_spare_memory_full && !matches!(access, SectorAccess::Read)
+        let is_paused = state.members.is_spare_memory_full
+            && !matches!(access, SectorAccess::Read)
             && is_later_generation(self.newest_success_generation, state.recovery.pause_generation);
         let is_late = state.silent_since.is_some()
             && is_later_generation(self.newest_success_generation, state.answer_generation);

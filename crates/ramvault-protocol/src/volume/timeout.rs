@@ -119,9 +119,14 @@ impl<C> VolumeState<C> {
         let timeout = operation.timeout.unwrap_or(self.config.operation_timeout);
         // It may be queued behind an operation that waits for another home.
         let lock_owners = operation.targets.iter().filter_map(|target| self.sectors[target.entry].lock_owner);
-        let owner_homes =
-            lock_owners.filter(|_| operation.has_locks).flat_map(|owner| self.scheduler[owner].homes.iter().copied());
-        let homes = operation.targets.iter().map(|target| self.sectors[target.entry].location.home).chain(owner_homes);
+        let owner_homes = lock_owners
+            .filter(|_| operation.has_locks)
+            .flat_map(|owner| self.scheduler[owner].homes.iter().copied());
+        let homes = operation
+            .targets
+            .iter()
+            .map(|target| self.sectors[target.entry].location.home)
+            .chain(owner_homes);
         let cache = self.layout.cache_array();
         let arrays = [cache].into_iter().chain(homes);
         let cause = arrays.clone().find_map(|array| {

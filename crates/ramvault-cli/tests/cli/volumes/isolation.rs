@@ -2,20 +2,28 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ramvault::{Error, SECTOR_BYTES};
+use ramvault::{Error, Options, SECTOR_BYTES};
 use ramvault_host::{ArrayState, LocalCluster, SlotId, VolumeOptions};
 
 use super::{SIZE, add_volume, get_name, list_pids, run_for_text, wait_for_healthy_volume};
 use crate::support::alerts::{is_alert_firing, scrape_address};
 use crate::support::updates::UpdateLoad;
-use crate::support::{ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
+use crate::support::{
+    ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until,
+};
 
 #[test]
 fn a_volume_serves_while_another_in_its_enclaves_refuses_an_overload() {
     let (first, _hosts) = super::start_deployment(&[]);
     let second = add_volume(&first, &["--arrays=2", "--sectors=20000"]);
     assert!(list_pids(&second).is_subset(&list_pids(&first)));
-    let (load, flooded) = (UpdateLoad::start(first.attach()), second.attach());
+    let options = Options {
+        max_open_operations: 16_384,
+        attach_timeout: TIMEOUT,
+        operation_timeout: TIMEOUT,
+        ..Options::default()
+    };
+    let (load, flooded) = (UpdateLoad::start(first.attach()), second.attach_with_options(options).unwrap());
     let (is_overloaded, is_stopping) = (AtomicBool::new(false), AtomicBool::new(false));
     std::thread::scope(|scope| {
         scope.spawn(|| {
