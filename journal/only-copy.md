@@ -12,7 +12,7 @@ The signer may have the only copy of an array's sectors if it has bodies of that
 - a confirmation that was requested for the step has not arrived;
 - its restore has not ended.
 
-`volume/only_copy.rs` has the predicate. The sector table counts bodies by array, exactly, so a signer that has nothing of an array never waits for it. A sector with a line counts for the cache array only.
+`volume/only_copy.rs` has the predicate. The sector table counts bodies by array, exactly, so a signer that has nothing of an array never waits for it. A sector with a line counts for the cache array only, and in a fenced signer also for its home.
 
 | step | how it asks |
 |---|---|
@@ -20,7 +20,7 @@ The signer may have the only copy of an array's sectors if it has bodies of that
 | Eviction | An evicted entry stays pinned until a later confirmation of its home. One confirmation serves a batch of 1/8 of the home's share of the cache, at most 256 |
 | Another signer's attach | The owner lists the homes of which it has bodies, and the attacher's own probe is the fresh test |
 | An online cutover | As for a fenced signer, until the target is active |
-| Being fenced | One confirmation per array. Each array is wiped on its own answer |
+| Being fenced | One confirmation per array, or a probe if it has another owner. Each array is wiped on its own answer |
 
 ## Decisions
 

@@ -31,7 +31,8 @@ pub(crate) type ArrayWrites = SmallVec<[(SectorIndex, Option<Plaintext>); 1]>;
 /// The tokens of `Write`, `Confirm` and `WaitStable` must each increase per array.
 #[derive(Clone, Debug)]
 pub enum ArrayCommand {
-    /// Asks the members for their state, until an attach starts. It never fences the owner.
+    /// Asks the members for their state, until an attach starts. It never fences the owner. After
+    /// [`ArrayEvent::Fenced`], it starts again, and also reports each later majority seal.
     Probe,
     /// Makes the probe also check that `ReadLabel` would succeed for every sector.
     CheckLabels,
@@ -102,7 +103,7 @@ pub enum ArrayEvent {
     Attached {
         epoch: Epoch,
     },
-    /// The writer with `epoch` owns the array. No event follows; open writes have an unknown outcome.
+    /// The writer with `epoch` owns the array. No event follows until a `Probe`; open writes have an unknown outcome.
     Fenced {
         epoch: Epoch,
     },

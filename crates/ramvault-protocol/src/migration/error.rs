@@ -59,6 +59,10 @@ pub enum MigrationError<E> {
     #[error("a signer is connected to the {side}, and the migration would fence it")]
     SignerConnected { side: Side },
     #[error(
+        "the signer of the {side} may have the only copy of sectors that it has yet to restore; keep it running, run `ramvault recover` if an array lacks its quorum, and then try again"
+    )]
+    OnlyCopy { side: Side },
+    #[error(
         "the signer writes faster than the copy: {pending_count} sectors are pending, expected at most {limit} \
          for a cutover"
     )]

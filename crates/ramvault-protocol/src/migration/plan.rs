@@ -191,6 +191,9 @@ impl Migration {
         side: Side,
         survey: &VolumeSurvey<E>,
     ) -> std::result::Result<(), MigrationError<E>> {
+        if survey.iter_arrays().any(|array| array.has_owner_objection) {
+            return Err(MigrationError::OnlyCopy { side });
+        }
         match self.may_fence_signer || survey.iter_arrays().all(|array| !array.is_owner_connected) {
             true => Ok(()),
             false => Err(MigrationError::SignerConnected { side }),

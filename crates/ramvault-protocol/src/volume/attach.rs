@@ -36,6 +36,8 @@ pub(super) struct AttachProgress {
     /// Whether the connected signer has just said that it is restoring sectors, of which it may have the only copy.
     pub is_owner_restoring: bool,
     pub has_queried_owner: bool,
+    /// Whether a report of the cache array's probe has followed that query.
+    pub has_query_started: bool,
     pub standby: Option<Standby>,
     pub labels: LabelProgress,
     pub backup_state: Option<BackupState>,
@@ -52,6 +54,7 @@ impl AttachProgress {
             has_takeover_checks: false,
             is_owner_restoring: false,
             has_queried_owner: false,
+            has_query_started: false,
             standby: None,
             labels: LabelProgress::new(layout.line_count()),
             backup_state: None,

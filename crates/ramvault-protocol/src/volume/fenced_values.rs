@@ -20,6 +20,9 @@ const WIPE_STEP_LENGTH: u32 = 1024;
 enum Phase {
     /// No majority seal is known. The values are redundant once the confirmation `token` has arrived.
     Confirming { token: u64 },
+    /// The array has another owner. The record that said so may have waited in a socket during a later majority seal, so
+    /// the values are redundant only once a probe has found a quorum.
+    Probing,
     /// After a majority seal. Only a home is rewritten, because the successor owns the cache array.
     Restoring { next_index: u32 },
     /// The successor has attached before the restore ended, so only the version proof can take the values.
@@ -34,12 +37,15 @@ struct KeptArray {
     has_open_writes: bool,
     /// The bodies beneath the discards that were open at the fencing.
     discarded_body_count: usize,
+    /// The lines of a home's sectors that have a body. A successor may have written them back, and evicted them.
+    line_count: usize,
     /// By sector, the values that the open writes had replaced in memory at the fencing.
     replaced_values: Vec<(u64, SectorValue)>,
 }
 
 pub(super) struct FencedValues {
     sectors: SectorTable,
+    cache_array: usize,
     /// Not empty.
     kept_arrays: BTreeMap<usize, KeptArray>,
     /// The homes that are no longer kept, each with the next index to wipe.
@@ -48,10 +54,12 @@ pub(super) struct FencedValues {
 
 impl FencedValues {
     pub fn count_kept_bodies(&self) -> u64 {
-        let arrays = self.kept_arrays.iter();
-        arrays
-            .map(|(&array, kept)| (self.sectors.get_body_count(array) + kept.discarded_body_count) as u64)
-            .sum()
+        let is_cache_kept = self.is_kept(self.cache_array);
+        let count_bodies = |(&array, kept): (&usize, &KeptArray)| {
+            let line_count = if is_cache_kept { 0 } else { kept.line_count };
+            (self.sectors.get_body_count(array) + kept.discarded_body_count + line_count) as u64
+        };
+        self.kept_arrays.iter().map(count_bodies).sum()
     }
 
     pub fn has_pending_wipe(&self) -> bool {
@@ -69,9 +77,13 @@ impl<C> VolumeState<C> {
         if !matches!(self.status, VolumeStatus::Serving { .. }) {
             return;
         }
-        let mut kept_arrays = BTreeMap::new();
-        for array in 0..self.arrays.len() {
-            if self.has_restorable_bodies(array) {
+        let (mut kept_arrays, cache_array) = (BTreeMap::new(), self.layout.cache_array());
+        let mut line_counts = vec![0; self.arrays.len()];
+        for (_, entry) in self.sectors.iter().filter(|(_, entry)| entry.line.is_some() && entry.has_body()) {
+            line_counts[entry.location.home] += 1;
+        }
+        for (array, line_count) in line_counts.into_iter().enumerate() {
+            if self.has_restorable_bodies(array) || (line_count > 0 && self.is_restorable(array)) {
                 // Members also report a successor only in answer to a request.
                 let token = self.arrays[array].confirmations.issue_token();
                 self.commands.push_back((array, ArrayCommand::Confirm { token }));
@@ -96,6 +108,7 @@ impl<C> VolumeState<C> {
                         last_write_token,
                         has_open_writes: discarded_body_count > 0,
                         discarded_body_count,
+                        line_count,
                         replaced_values,
                     },
                 );
@@ -107,7 +120,8 @@ impl<C> VolumeState<C> {
         let unkept_arrays =
             Vec::from_iter((0..self.arrays.len()).filter(|array| !kept_arrays.contains_key(array)));
         let sectors = mem::replace(&mut self.sectors, SectorTable::create_empty());
-        self.fenced_values = Some(Box::new(FencedValues { sectors, kept_arrays, wipe_cursors: Vec::new() }));
+        self.fenced_values =
+            Some(Box::new(FencedValues { sectors, cache_array, kept_arrays, wipe_cursors: Vec::new() }));
         unkept_arrays.into_iter().for_each(|array| self.start_fenced_wipe(array));
         (0..self.layout.home_count()).for_each(|home| self.continue_fenced_restore(home));
     }
@@ -117,11 +131,18 @@ impl<C> VolumeState<C> {
         let Some(values) = &mut self.fenced_values else { return };
         let Some(kept) = values.kept_arrays.get_mut(&array) else { return };
         match (event, kept.phase) {
+            (ArrayEvent::MajoritySealed { .. }, Phase::Probing | Phase::AwaitingOffer) => {
+                kept.phase = Phase::AwaitingOffer
+            }
             (ArrayEvent::MajoritySealed { .. }, _) => kept.phase = Phase::Restoring { next_index: 0 },
             (ArrayEvent::Fenced { .. } | ArrayEvent::WrongLifecycle(_), Phase::Restoring { .. }) => {
                 kept.phase = Phase::AwaitingOffer
             }
-            (ArrayEvent::Fenced { .. } | ArrayEvent::WrongLifecycle(_), _) => {
+            (ArrayEvent::Fenced { .. } | ArrayEvent::WrongLifecycle(_), Phase::Confirming { .. }) => {
+                kept.phase = Phase::Probing;
+                self.commands.push_back((array, ArrayCommand::Probe));
+            }
+            (ArrayEvent::Probed(probe), Phase::Probing) if probe.is_reachable => {
                 self.release_fenced_array(array)
             }
             (ArrayEvent::Confirmed { token }, Phase::Confirming { token: expected }) if token >= expected => {
@@ -185,17 +206,21 @@ impl<C> VolumeState<C> {
         let Some(values) = &self.fenced_values else { return Vec::new() };
         let arrays = values.kept_arrays.iter().filter(|(_, kept)| kept.phase == Phase::AwaitingOffer);
         let (arrays, mut copies) = (Vec::from_iter(arrays.map(|(&array, _)| array)), Vec::new());
+        if arrays.is_empty() {
+            return copies;
+        }
+        let needs_line = |home| arrays.contains(&values.cache_array) || arrays.contains(&home);
+        // The line has one of the two, because an open write may have committed.
+        for (_, entry) in
+            values.sectors.iter().filter(|(_, entry)| entry.line.is_some() && needs_line(entry.location.home))
+        {
+            let committed =
+                entry.write_back_value.iter().filter(|&value| Some(value) != entry.value.as_ref());
+            copies.extend(committed.chain(&entry.value).map(|value| (entry.sector.into(), value.clone())));
+        }
         for &array in &arrays {
             copies.extend_from_slice(&values.kept_arrays[&array].replaced_values);
-            if array == self.layout.cache_array() {
-                // The line has one of the two, because an open write may have committed.
-                for (_, entry) in values.sectors.iter().filter(|(_, entry)| entry.line.is_some()) {
-                    let committed =
-                        entry.write_back_value.iter().filter(|&value| Some(value) != entry.value.as_ref());
-                    copies.extend(
-                        committed.chain(&entry.value).map(|value| (entry.sector.into(), value.clone())),
-                    );
-                }
+            if array == values.cache_array {
                 continue;
             }
             copies.extend((0..self.layout.get_home_sector_count()).filter_map(|index| {
@@ -232,7 +257,7 @@ impl<C> VolumeState<C> {
     fn start_fenced_wipe(&mut self, array: usize) {
         let values = self.fenced_values.as_mut().expect("another array is kept");
         if array == self.layout.cache_array() {
-            values.sectors.wipe_line_values();
+            values.sectors.wipe_line_values(|home| !values.kept_arrays.contains_key(&home));
         } else {
             values.wipe_cursors.push((array, 0));
         }
@@ -243,9 +268,10 @@ impl<C> VolumeState<C> {
         values.sectors.continue_wipe();
         let Some((home, start)) = values.wipe_cursors.pop() else { return };
         let end = self.layout.get_home_sector_count().min(start.saturating_add(WIPE_STEP_LENGTH));
+        let should_wipe_lines = !values.is_kept(values.cache_array);
         for location in (start..end).map(|index| HomeLocation { home, index: SectorIndex(index) }) {
             if let Some(sector) = self.layout.find_sector(location) {
-                values.sectors.wipe_home_value(sector, location);
+                values.sectors.wipe_home_value(sector, location, should_wipe_lines);
             }
         }
         values.wipe_cursors.extend((end < self.layout.get_home_sector_count()).then_some((home, end)));

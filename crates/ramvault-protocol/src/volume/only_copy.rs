@@ -40,8 +40,11 @@ impl<C> VolumeState<C> {
 
     /// Whether `array` can still be restored from bodies in memory. A lost home or cache array ends every restore.
     pub(super) fn has_restorable_bodies(&self, array: usize) -> bool {
-        self.count_bodies(array) > 0
-            && self.arrays[array].is_attached
+        self.count_bodies(array) > 0 && self.is_restorable(array)
+    }
+
+    pub(super) fn is_restorable(&self, array: usize) -> bool {
+        self.arrays[array].is_attached
             && !self.is_permanently_unavailable(array)
             && !self.is_permanently_unavailable(self.layout.cache_array())
     }

@@ -20,6 +20,7 @@ pub struct ProbeReport {
 impl<C> VolumeState<C> {
     pub(super) fn handle_probe(&mut self, array: usize, probe: ArrayProbe) {
         let previous = self.arrays[array].probe.replace(probe);
+        self.attach.has_query_started |= probe.is_owner_report_pending;
         self.observe_owner();
         self.continue_label_check(array, previous.and_then(|probe| probe.label_check), probe.label_check);
         // An import may have ended since, so an attach leaves that refusal to the members.
@@ -47,11 +48,11 @@ impl<C> VolumeState<C> {
     }
 
     fn needs_takeover_checks(&self) -> bool {
-        self.needs_owner_report() && self.is_signer_connected()
+        self.attach.purpose != Purpose::Survey && self.needs_owner_report() && self.is_signer_connected()
     }
 
     fn needs_owner_report(&self) -> bool {
-        self.attach.purpose != Purpose::Survey && self.attach.standby.is_none() && self.may_have_live_owner()
+        self.attach.standby.is_none() && self.may_have_live_owner()
     }
 
     /// The connected signer can use a home whose members do not reach each other, but no successor can attach it.
@@ -150,7 +151,7 @@ impl<C> VolumeState<C> {
 
     /// Whether the owner may have the only copy of an array: it is restoring one, or has bodies of a home that shows
     /// this attach no quorum.
-    fn has_owner_objection(&self) -> bool {
+    pub(super) fn has_owner_objection(&self) -> bool {
         let needs_copies = |home: usize| {
             let state = &self.arrays[home];
             state.has_copies_at_owner
@@ -159,8 +160,7 @@ impl<C> VolumeState<C> {
         };
         self.may_have_live_owner()
             && (self.attach.is_owner_restoring
-                || (self.attach.purpose == Purpose::Attach
-                    && (0..self.layout.home_count()).any(needs_copies)))
+                || (self.attach.purpose != Purpose::Probe && (0..self.layout.home_count()).any(needs_copies)))
     }
 
     pub(super) fn find_objecting_owner(&self, array: usize) -> Option<UnavailableCause> {
@@ -235,7 +235,7 @@ impl<C> VolumeState<C> {
             .or_else(|| self.has_owner_objection().then_some(cache))
     }
 
-    fn is_owner_report_pending(&self) -> bool {
+    pub(super) fn is_owner_report_pending(&self) -> bool {
         self.get_cache_probe().is_some_and(|probe| probe.is_owner_report_pending)
     }
 

@@ -245,19 +245,23 @@ impl SectorTable {
         }
     }
 
-    /// Only for a fenced volume. It leaves the value of a line.
-    pub fn wipe_home_value(&mut self, sector: u32, location: HomeLocation) {
+    /// Only for a fenced volume.
+    pub fn wipe_home_value(&mut self, sector: u32, location: HomeLocation, should_wipe_line: bool) {
         self.take_resident_value(location);
         let Some(key) = self.find_key(sector) else { return };
         self.take_home_value(key);
-        if self[key].line.is_none() {
+        if self[key].line.is_none() || should_wipe_line {
             self.replace_value(key, None);
+            self[key].write_back_value = None;
         }
     }
 
     /// Only for a fenced volume. It includes the superseded bodies.
-    pub fn wipe_line_values(&mut self) {
-        let entries = self.entries.iter().filter(|(_, entry)| entry.line.is_some());
+    pub fn wipe_line_values(&mut self, is_home_selected: impl Fn(usize) -> bool) {
+        let entries = self
+            .entries
+            .iter()
+            .filter(|(_, entry)| entry.line.is_some() && is_home_selected(entry.location.home));
         for key in Vec::from_iter(entries.map(|(key, _)| key)) {
             self.replace_value(key, None);
             self[key].write_back_value = None;

@@ -17,6 +17,8 @@ pub struct ArraySurvey {
     pub format: RecordFormat,
     /// False only if a read quorum has no session with the owner.
     pub is_owner_connected: bool,
+    /// Whether the volume's connected signer may have the only copy of an array's sectors.
+    pub has_owner_objection: bool,
 }
 
 impl<C> VolumeState<C> {
@@ -38,6 +40,7 @@ impl<C> VolumeState<C> {
             lifecycle: probe.lifecycle,
             format: probe.format,
             is_owner_connected: !probe.is_owner_absent,
+            has_owner_objection: self.has_owner_objection(),
         })
     }
 
@@ -46,7 +49,11 @@ impl<C> VolumeState<C> {
             return;
         }
         let mut arrays = 0..self.arrays.len();
-        if arrays.clone().all(|array| self.is_reachable(array) || self.is_out_of_service(array)) {
+        let is_awaiting_report = self.attach.has_queried_owner
+            && (!self.attach.has_query_started || self.is_owner_report_pending());
+        if !is_awaiting_report
+            && arrays.clone().all(|array| self.is_reachable(array) || self.is_out_of_service(array))
+        {
             let is_complete = arrays.all(|array| self.is_reachable(array));
             let delay = if is_complete { Duration::ZERO } else { GRACE_PERIOD };
             self.attach.deadline = self.attach.deadline.min(self.now.saturating_add(delay));

@@ -37,6 +37,15 @@ impl ArrayWriter {
         }
     }
 
+    /// Forgets every answer, so that a quorum is one of answers to later requests.
+    pub(super) fn restart_as_probe(&mut self) {
+        self.links.fill_with(Link::default);
+        (self.reported_probe, self.label_check, self.has_peer_quorum, self.owner_reports) =
+            (None, None, None, None);
+        (self.state, self.is_checking_lifecycle, self.is_former_owner) = (State::Idle, false, true);
+        self.start_probe();
+    }
+
     pub(super) fn start_attach(&mut self, request: Request) {
         self.start_probe();
         if self.state == State::Probing {
@@ -137,7 +146,9 @@ impl ArrayWriter {
         if self.record.majority_segment > old_record.majority_segment {
             self.restart_label_check();
         }
-        if self.is_attached() && self.record.majority_segment > old_record.majority_segment {
+        if (self.is_attached() || self.is_former_owner)
+            && self.record.majority_segment > old_record.majority_segment
+        {
             let last_kept_token = self.find_last_open_token(self.record.start);
             self.events.push_back(ArrayEvent::MajoritySealed { last_kept_token });
         }

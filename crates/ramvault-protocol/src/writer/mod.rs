@@ -83,6 +83,8 @@ pub struct ArrayWriter {
     /// `None` before `CheckPeers`.
     has_peer_quorum: Option<bool>,
     is_checking_lifecycle: bool,
+    /// Whether this writer probes after it was fenced.
+    is_former_owner: bool,
     /// `None` before `QueryOwner`.
     owner_reports: Option<owner_query::OwnerReports>,
     restore_wait: Option<restore_wait::RestoreWait>,
@@ -134,6 +136,7 @@ impl ArrayWriter {
             label_check: None,
             has_peer_quorum: None,
             is_checking_lifecycle: false,
+            is_former_owner: false,
             owner_reports: None,
             restore_wait: None,
             lifecycle_request: None,
@@ -172,6 +175,7 @@ impl ArrayWriter {
     pub fn handle_command(&mut self, now: Timestamp, command: ArrayCommand) {
         self.now = now;
         match command {
+            ArrayCommand::Probe if self.state == attach::State::Fenced => self.restart_as_probe(),
             _ if self.state == attach::State::Fenced => {}
             ArrayCommand::Stop => self.clear_state(),
             // A silent member's backoff also alternates between its address and its key.
@@ -200,6 +204,7 @@ impl ArrayWriter {
             ArrayCommand::AttachInLifecycle { epoch, lifecycle } => self.start_attach(attach::Request {
                 fixed_epoch: Some(epoch),
                 lifecycle,
+                should_await_restore: true,
                 ..Default::default()
             }),
             ArrayCommand::ChangeLifecycle(lifecycle) => self.start_lifecycle_change(lifecycle),

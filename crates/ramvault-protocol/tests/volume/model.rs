@@ -79,7 +79,7 @@ impl ModelArray {
     }
 
     pub fn execute(&mut self, connection: &mut Connection, command: ArrayCommand) {
-        if connection.is_fenced {
+        if connection.is_fenced && !matches!(command, ArrayCommand::Probe) {
             return;
         }
         let is_owner = match command {
@@ -90,7 +90,7 @@ impl ModelArray {
             ArrayCommand::Probe | ArrayCommand::AttachFirst { .. } => true,
             _ => connection.epoch.expect("a command was sent before its array attached") == self.owner_epoch,
         };
-        connection.is_fenced = !is_owner;
+        connection.is_fenced |= !is_owner;
         let event = match command {
             _ if !is_owner => ArrayEvent::Fenced { epoch: self.owner_epoch },
             ArrayCommand::AnnounceExport

@@ -29,6 +29,7 @@ struct SubmittedWrite {
 pub(super) struct WriterHistory {
     epoch: Option<Epoch>,
     is_fenced: bool,
+    is_probing_after_fence: bool,
     /// Whether it has asked for an active array with a fixed epoch.
     may_await_activation: bool,
     /// The nonempty writes, in order of submission.
@@ -56,8 +57,8 @@ impl WriterHistory {
             | ArrayCommand::AttachInLifecycle { lifecycle: Lifecycle::Active, .. }
             | ArrayCommand::CheckLifecycle => self.may_await_activation = true,
             ArrayCommand::AttachFirst { .. } => self.may_await_activation = false,
-            ArrayCommand::Probe
-            | ArrayCommand::CheckLabels
+            ArrayCommand::Probe => self.is_probing_after_fence = self.is_fenced,
+            ArrayCommand::CheckLabels
             | ArrayCommand::CheckPeers
             | ArrayCommand::QueryOwner
             | ArrayCommand::ReportToStandby { .. }
@@ -148,7 +149,18 @@ impl WriterHistory {
         log: &ReferenceLog,
         records: &[Arc<Record>],
     ) -> Option<Version> {
-        assert!(!self.is_fenced, "writer {key:?} reported {event:?} after Fenced");
+        let is_probe_event = matches!(
+            event,
+            ArrayEvent::Probed(_)
+                | ArrayEvent::MajoritySealed { .. }
+                | ArrayEvent::Availability(_)
+                | ArrayEvent::Members(_)
+                | ArrayEvent::BackupRecord(_)
+        );
+        assert!(
+            !self.is_fenced || (self.is_probing_after_fence && is_probe_event),
+            "writer {key:?} reported {event:?} after Fenced"
+        );
         match *event {
             ArrayEvent::Attached { epoch } => {
                 let is_owner =

@@ -1,4 +1,4 @@
-//! The only copy of a signer that migrates its volume online.
+//! The only copy of a signer whose volume is migrated.
 
 use std::cell::Cell;
 use std::sync::atomic::AtomicBool;
@@ -76,5 +76,19 @@ fn a_source_home_without_a_quorum_holds_neither_the_cutover_nor_the_close_back()
     let (target, volume) = (source.start_target(1, SECTOR_COUNT), start_loaded_signer(&source));
     migrate_with_interruption(&volume, &target, &AtomicBool::new(false), || crash_home(&source)).unwrap();
     block_on(volume.close()).unwrap();
+    assert_no_sector_is_lost(&target.attach());
+}
+
+#[test]
+fn a_forced_migration_spares_a_signer_with_the_only_copy() {
+    let source = TestCluster::start(1, SECTOR_COUNT);
+    let (target, volume) = (source.start_target(1, SECTOR_COUNT), fill_home(&source));
+    let arguments = ["migrate", "--force", "--to", get_directory(&target)];
+    crash_home(&source);
+    crate::support::assert_refusal(source.run(&arguments), "may have the only copy");
+    recover_home(&source);
+    assert_no_sector_is_lost(&volume);
+    block_on(volume.close()).unwrap();
+    assert_success(source.run(&arguments));
     assert_no_sector_is_lost(&target.attach());
 }
