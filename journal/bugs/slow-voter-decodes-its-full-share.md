@@ -1,4 +1,4 @@
-# A slow voter decodes its full share of a refill (open)
+# A slow voter decodes its full share of a refill
 
 **Found by** a model tester, on real processes. Release 0.4.0 has it too.
 
@@ -8,7 +8,17 @@ That host's inbound link was full throughout. No call failed with two hosts kill
 **Cause, by reading.** The range's number chooses its decoder, so the slow voter gets every tenth range, and receives nine shards for each of its sectors. The [window](../refill-window.md) follows the median latency, which one decoder does not move.
 With 10 voters, every commit needs that one.
 
-**Not fixed.** Joiners that request the same range at the same time share a decode only if they choose the same decoder, and on a slow link they all do request it. A choice by each joiner's own measurements could so triple the traffic where it hurts most.
-A decoder could instead decline a range while its gathers are slow, which all joiners would see alike. That needs a new message, and was not tried. The slow voter would still have to send its own shard of every sector.
+**Fix.** A joiner gives a decoder's ranges to the others while its last two latencies exceed three times the median, and the median by 20 ms. It keeps one in 16, so that its recovery is noticed. Only the choice of whom to ask changes, and any voter may decode any range.
 
-**Test.** `a_voter_with_a_slow_link_decodes_less_than_half_of_its_share` is expected to fail.
+**Wrong guess: that joiners which choose by their own measurements could triple the traffic.** The range's number also chooses the substitute. Joiners that disagree so decode only the slow voter's tenth twice, and no message is new.
+
+**Wrong guess: that one sample suffices.** One timeout of a source then excluded a healthy decoder.
+
+| 13 hosts, 100,000 sectors, 500 calls/s, one survivor at 20 Mbit/s, on 4 shared CPUs | failed calls | longest time without a success | refill |
+|---|--:|--:|--:|
+| before | 8,222 of 40,906 | 20 s | 80 s |
+| after | 68 of 43,528 | 2.2 s | 84 s |
+
+**What remains.** With 10 voters the slow one must send its shard of every sector, so its link still sets the refill's rate. Each array measures its decoders anew.
+
+**Test.** `a_voter_with_a_slow_link_decodes_less_than_half_of_its_share`.

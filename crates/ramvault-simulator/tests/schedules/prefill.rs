@@ -701,6 +701,46 @@ fn a_successor_that_falls_ever_further_behind_delays_erasure_only_for_a_requeste
 }
 
 /// That voter's probe ends first, because it has no swap to wait for.
+/// Each reply has one entry, and the writer commits five in the successor's round trip.
+#[test]
+fn erasure_does_not_wait_for_the_fill_of_a_distant_successor() {
+    let mut script = Script::start_with(|config| config.member.limits.message_bytes = 1);
+    let (writer, incumbent, voter) = (script.writer, script.initial_members[0], script.initial_members[1]);
+    let (successor, _) = script.pause_prefill(0, Successor);
+    script.hold_messages(move |envelope| envelope.from == successor);
+    for round in 0..100 {
+        for sector in round * 5..round * 5 + 5 {
+            script.begin_write(writer, sector % SECTOR_COUNT, V1);
+            script.run_for(Duration::from_millis(10));
+        }
+        script.request_handover(incumbent, 0);
+        script.deliver_held(|held| held.from == successor);
+    }
+    assert_eq!(script.get_prefill_status(successor).unwrap().stage, PrefillStage::Filling);
+    let lag = script.get_commit(0).0 - script.get_status(voter).stable.0;
+    assert!(lag < 100, "stable is {lag} entries behind");
+}
+
+#[test]
+fn a_successor_stores_no_part_of_the_log_beyond_a_gap() {
+    let mut script = Script::start_with(|config| config.member.limits.message_bytes = 1);
+    let (writer, (successor, _)) = (script.writer, script.pause_prefill(0, Successor));
+    let lost_version = script.get_next_version().next();
+    let outage = script.drop_messages(move |envelope| envelope.from == successor);
+    (0..8).for_each(|sector| script.write(writer, sector, V2));
+    script.run_for(Duration::from_millis(50));
+    script.drop_messages(move |envelope| {
+        matches!(envelope.message.body, Body::CatchUpReply { through, .. } if through == lost_version)
+    });
+    script.remove_rule(outage);
+    script.run_for(Duration::from_millis(100));
+    assert!(script.get_status(successor).last < lost_version, "the successor has skipped an entry");
+    script.heal();
+    assert!(script.request_handovers(0, 2));
+    script.finish_swap(successor);
+    script.resume_service_with(|sector| Written(if sector < 8 { V2 } else { V1 }));
+}
+
 #[test]
 fn a_voter_that_refuses_a_standby_does_not_void_its_promise() {
     let mut script = Script::start_with(|config| config.member.proposal_stagger = Duration::ZERO);

@@ -136,9 +136,7 @@ fn a_later_joiner_does_not_wait_for_an_earlier_one_to_decode() {
     script.resume_service(ReadValue::Written(V1));
 }
 
-/// Open bug: journal/bugs/slow-voter-decodes-its-full-share.md.
 #[test]
-#[should_panic(expected = "the slow voter decodes")]
 fn a_voter_with_a_slow_link_decodes_less_than_half_of_its_share() {
     const RANGE_COUNT: u32 = 240;
     let mut script = Script::start_with(|config| {

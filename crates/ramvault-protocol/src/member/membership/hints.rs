@@ -23,6 +23,10 @@ impl Targets {
         Self(self.0.intersection(other.into().0))
     }
 
+    pub fn difference(self, other: SlotSet) -> Self {
+        Self(self.0.difference(other))
+    }
+
     pub fn count(self) -> usize {
         self.0.len()
     }

@@ -3,8 +3,10 @@
 mod background;
 mod catch_up;
 mod catch_up_pipeline;
+mod decoder_choice;
 mod fetch;
 mod forced_level;
+mod log_copy;
 mod partial_catch_up;
 mod prefill;
 mod refill;

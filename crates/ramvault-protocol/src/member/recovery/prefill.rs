@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::log_copy::{LogParts, is_copy_request};
 use crate::backoff::{compute_backoff, find_earliest};
-use crate::member::membership::COPY_REQUEST_ID;
 use crate::member::replication::Sequence;
 use crate::member::{Member, Role};
-use crate::message::{Body, PrefillPosition, PrefillRequest, Progress};
-use crate::{Destination, Peer, Record, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::message::{Body, PrefillPosition, PrefillRequest};
+use crate::{Destination, Peer, Record, Slot, SlotSet, Timestamp, Version};
 
 /// How long a ready candidate tries to reach a voter's hold by catch-up. A new one starts at the holds.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -61,6 +61,7 @@ pub(super) struct Prefill {
     request_count: u32,
     /// Whether a member of the record has sent anything since the last request.
     has_contact: bool,
+    pub log_parts: LogParts,
 }
 
 impl Prefill {
@@ -89,6 +90,7 @@ impl Member {
             request_time: self.now,
             request_count: 0,
             has_contact: false,
+            log_parts: LogParts::default(),
         });
         self.schedule_announcement();
     }
@@ -154,8 +156,8 @@ impl Member {
             }
             _ if self.recovery.refill.is_none() => {}
             Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
-            Body::CatchUpReply { request_id: COPY_REQUEST_ID, progress, through, shards } => {
-                self.store_copied_log(progress, through, &shards)
+            Body::CatchUpReply { request_id, progress, through, shards } if is_copy_request(request_id) => {
+                self.store_copied_log(request_id, progress, through, &shards)
             }
             body => _ = self.handle_shard_reply(from, body),
         }
@@ -199,27 +201,6 @@ impl Member {
             let base = *highest_hold;
             self.sequence = Sequence::start_at(base);
             self.start_refill(base);
-        }
-    }
-
-    /// Stores the incumbent's committed writes, which it listed from this candidate's `frontier` or earlier.
-    fn store_copied_log(&mut self, progress: Progress, through: Version, shards: &ShardBatch) {
-        if through <= self.sequence.frontier()
-            || !shards.iter_sectors().all(|sector| self.ranges.contains(sector))
-        {
-            return;
-        }
-        for write in shards.iter(self.geometry) {
-            if !self.sequence.contains(write.version) {
-                self.counters.copied_log_writes += 1;
-                self.store_copied_write(write);
-            }
-        }
-        self.sequence.advance(through, progress.commit);
-        if let Some(prefill) =
-            self.recovery.prefill.as_mut().filter(|_| through < progress.commit.min(progress.last))
-        {
-            prefill.request_now(self.now);
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ramvault_codec::Geometry;
 
+use super::decoder_choice::DecoderLatencies;
 use super::fetch::{FETCH_TIMEOUT_FACTOR, GatherTask, MAX_RETRY_DELAY, Purpose};
 use crate::backoff::find_earliest;
 use crate::member::membership::Targets;
@@ -104,6 +105,7 @@ pub(super) struct Refill {
     max_window: usize,
     /// The decaying maximum of the time that a range took.
     latency: Option<Duration>,
+    decoder_latencies: DecoderLatencies,
     /// The highest version that was left to the log.
     skipped: Version,
     started: Timestamp,
@@ -213,6 +215,7 @@ impl Member {
             }),
             max_window,
             latency: None,
+            decoder_latencies: DecoderLatencies::default(),
             skipped: Version(0),
             started: self.now,
             range_interval: min_duration / range_count,
@@ -279,9 +282,15 @@ impl Member {
                 Some(_) => open_range.silence_count = open_range.silence_count.saturating_add(1),
                 None => open_range.silence_count = 0,
             }
-            let decoder = self
-                .list_decoders(open_range.attempt_count)
-                .take_one(range as usize + open_range.attempt_count as usize);
+            let decoders = self.list_decoders(open_range.attempt_count);
+            let decoder = match open_range.attempt_count {
+                0 => refill.decoder_latencies.choose_decoder(
+                    decoders,
+                    range as usize,
+                    self.config.retry_timeout,
+                ),
+                attempt_count => decoders.take_one(range as usize + attempt_count as usize),
+            };
             open_range.decoder = self.ask_targets(decoder, &Body::Refill { range, first_needed_range });
             open_range.asked = open_range.asked.union(open_range.decoder);
             open_range.tracker = RequestTracker::new(self.create_request_id(), open_range.decoder);
@@ -391,6 +400,7 @@ impl Member {
             let request_time = if is_last_decoder { open_range.request_time } else { open_range.open_time };
             let latency = self.now.saturating_sub(request_time).min(MAX_RETRY_DELAY);
             refill.latency = refill.latency.map(|earlier| earlier * 3 / 4).max(Some(latency));
+            refill.decoder_latencies.record_sample(from, latency);
         }
         if let Some(OpenRange { request_time, attempt_count: 1, is_shared: false, .. }) =
             refill.open_ranges.remove(&range)
