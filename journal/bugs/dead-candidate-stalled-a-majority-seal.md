@@ -8,6 +8,10 @@
 
 **Fix.** In an array without spares, a joiner precedes a candidate. A majority decodes every sector there, so the table adds nothing.
 
-**A home keeps the old order.** Nine voters need that table, and a closed session or a late request does not prove that the candidate is dead. If it is, `recover` reaches its timeout, and a second run removes the candidate.
+**A home keeps the old order,** because nine voters need that table. At first, `recover` so timed out if the candidate had died in the 3 s before, and a second run removed it.
 
-**Tests.** `a_dead_successor_does_not_stall_the_cache_array`, `a_second_order_recovers_a_home_whose_successor_has_just_died`.
+A home's seal now waits until each such candidate has repeated its request since the order, or its request has expired. That is safe: it lists exactly the candidates that an order 3 s later would have listed, and a live one repeats its request within 0.5 s.
+
+**Cost.** `recover` takes up to about 1 s longer beside a live candidate, and 4 s beside a dead one. A candidate that dies during the seal is a further loss, and needs a second order.
+
+**Tests.** `a_dead_successor_does_not_stall_the_cache_array` and `one_order_recovers_a_home_whose_successor_has_just_died`. `a_second_order_recovers_a_home_whose_successor_dies_during_the_seal` replaces a test that required the dead candidate to be listed.

@@ -14,13 +14,16 @@ The first retry now comes after at most half of `read_timeout`. Test: `a_lost_re
 
 ## Seed 27011272664: a joiner that cannot catch up hides a loss
 
-**Open.** A 6+2 array is beyond its fault limit, and neither seals nor is reported as lost.
+**Fixed.** A 6+2 array was beyond its fault limit, and neither sealed nor was reported as lost.
 
 1. A joiner has every range, and lacks one write of the log.
 2. Three members restart. Four voters remain, one too few for a majority seal.
 3. The host corrupts that write on three of the four, so it does not decode.
 4. The joiner repeats its catch-up for ever. It reports a blocked refill only while it lacks a range, so its slot does not count as unfilled.
 
-Without the corruption, the joiner votes. A fix would let the check of a blocked refill cover the log. None was attempted, because `lost` invites an erasure, and so needs a proof that no member can complete the write.
+Reporting the slot as blocked was rejected, because `lost` invites an erasure. Instead the joiner becomes the fifth voter.
+Once restarts have left it no read quorum, the remaining members are all its sources. When each has listed or declined the log, the `ExhaustionProof` lets it store the write without shards, as after a majority seal. It then votes as a damaged member, as it does for a sector of a range.
 
-Test: `an_array_beyond_its_fault_limit_seals_or_is_reported_as_lost`, which is expected to fail.
+That is safe although a restart can be faked. One member's log names every version, so no older one returns. The write must be committed, the joiner erases no shard of it, and its hold keeps the peers' spares, so a repair completes it if the members return. A cache line without a header stays excluded.
+
+Test: `an_array_beyond_its_fault_limit_seals_or_is_reported_as_lost`.

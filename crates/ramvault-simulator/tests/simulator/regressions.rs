@@ -588,9 +588,8 @@ fn the_oracle_sees_a_majority_level_before_it_is_sent() {
     }
 }
 
-/// The schedule of seed 27011272664 on 5bf34ebc. Open bug: journal/bugs/two-untraced-stalls.md.
+/// The schedule of seed 27011272664 on 5bf34ebc.
 #[test]
-#[should_panic(expected = "the joiner neither votes nor reports that it is blocked")]
 fn an_array_beyond_its_fault_limit_seals_or_is_reported_as_lost() {
     let mut config = ClusterConfig::new(6, 2);
     config.writer.tail_limit = 0;

@@ -598,10 +598,12 @@ impl Member {
         }
     }
 
-    /// Returns the promisers during a majority seal, and all members while no read quorum votes after one.
+    /// Returns the promisers during a majority seal, all members while no read quorum votes after one, and the
+    /// remaining members for a joiner that has lost its read quorum.
     fn list_last_sources(&self, is_for_spares: bool) -> Option<SlotSet> {
         let promisers = self.seal.level_request().and_then(|level| level.majority);
-        let sources = promisers.or(self.awaits_read_quorum().then(|| self.record.get_occupied_slots()))?;
+        let sources = promisers.or(self.awaits_read_quorum().then(|| self.record.get_occupied_slots()));
+        let sources = sources.or_else(|| self.list_sources_after_restarts())?;
         // This member has no shard of a gap.
         Some(if is_for_spares { sources } else { sources.intersection(self.get_other_slots()) })
     }

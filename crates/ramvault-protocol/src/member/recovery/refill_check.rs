@@ -34,6 +34,15 @@ impl Member {
         self.recovery.disconnected_slots.iter().filter(|&slot| self.seal.has_join(slot)).collect()
     }
 
+    /// Returns the members that have not restarted, if they are no read quorum and this joiner lacks only the log.
+    /// It then stores a committed write that they cannot decode as damaged, because a majority seal may need its vote.
+    pub(super) fn list_sources_after_restarts(&self) -> Option<SlotSet> {
+        let sources = self.get_other_slots().difference(self.list_restarted_slots());
+        let has_all_ranges = self.recovery.refilled_range_count() == self.refill_ranges.count();
+        (self.role == Role::Refilling && has_all_ranges && sources.len() < self.geometry.read_quorum())
+            .then_some(sources)
+    }
+
     pub(in crate::member) fn send_refill_check(&mut self) {
         let restarted_slots = self.list_restarted_slots();
         if self.role != Role::Refilling || restarted_slots.is_empty() || self.is_refill_blocked() {

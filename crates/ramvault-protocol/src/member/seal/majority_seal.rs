@@ -9,6 +9,8 @@ use crate::{Lease, Record, RecordFormat, RecoverError, RecoverOrder, Release, Sl
 pub(super) struct RecoveryRequest {
     dead_slots: SlotSet,
     lease: Lease,
+    /// When the first of the consecutive orders arrived.
+    since: Timestamp,
 }
 
 impl Member {
@@ -33,7 +35,9 @@ impl Member {
         }
         let find_slot = |&key| self.record.find_slot(key).ok_or(RecoverError::UnknownMember { key });
         let dead_slots = order.dead_keys.iter().map(find_slot).collect::<Result<_, _>>()?;
-        self.seal.reasons.recovery = Some(RecoveryRequest { dead_slots, lease });
+        let earlier = self.seal.reasons.recovery.take().filter(|request| request.lease.is_valid(now));
+        let since = earlier.map_or(now, |request| request.since);
+        self.seal.reasons.recovery = Some(RecoveryRequest { dead_slots, lease, since });
         self.add_request();
         Ok(())
     }
@@ -99,11 +103,23 @@ impl Member {
             .filter(|_| self.supports_majority_seal())
     }
 
+    /// Returns true while the seal of a home would list a candidate that has sent nothing since the order. A dead one
+    /// would block the refill until a second order, and a live one has shards that the seal must not omit.
+    fn awaits_filled_candidate(&self) -> bool {
+        let reasons = &self.seal.reasons;
+        self.geometry.has_spares()
+            && reasons
+                .recovery
+                .as_ref()
+                .is_some_and(|request| reasons.has_silent_candidate(request.since, self.now))
+    }
+
     /// Returns true if `probe` permits a majority seal, and that would change a slot or unseal this member.
     pub(super) fn needs_majority_seal(&self, probe: &ProbeResult) -> bool {
         let changes_slot =
             |proof| self.create_majority_record(self.record.start, &proof).slots != self.record.slots;
         probe.has_waited
+            && !self.awaits_filled_candidate()
             && self.find_majority_proof(probe).is_some_and(|proof| self.is_sealed() || changes_slot(proof))
     }
 

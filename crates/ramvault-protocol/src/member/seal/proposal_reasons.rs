@@ -90,6 +90,12 @@ impl Reasons {
         candidates.chain(joins).filter(move |(lease, _)| lease.is_valid(now)).map(|(_, joiner)| joiner)
     }
 
+    /// Returns true if the last request of a candidate that has shards is still valid, but arrived before `since`.
+    pub fn has_silent_candidate(&self, since: Timestamp, now: Timestamp) -> bool {
+        let renewed_lease = Lease::new(since, JOIN_LIFETIME);
+        self.filled_candidates.values().any(|other| other.lease.is_valid(now) && other.lease < renewed_lease)
+    }
+
     /// Keeps the requests that `record` neither grants nor outdates.
     pub fn install(&mut self, geometry: Geometry, record: &Record, now: Timestamp) {
         self.owner.take_if(|request| !request.is_valid(record, now));

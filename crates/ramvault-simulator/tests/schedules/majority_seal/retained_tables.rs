@@ -261,16 +261,18 @@ fn a_dead_successor_does_not_stall_the_cache_array() {
     check_recovery(script, Written(V1));
 }
 
-/// The first seal cannot tell that the successor is dead, and omitting a live one would lose the home.
+/// The successor is alive when the first seal lists it.
 #[test]
-fn a_second_order_recovers_a_home_whose_successor_has_just_died() {
+fn a_second_order_recovers_a_home_whose_successor_dies_during_the_seal() {
     let mut script = Script::start();
     let successor = start_ready_successor(&mut script, 0);
     let dead_members = script.initial_members[..4].to_vec();
     lose_members(&mut script, successor, 4);
     script.run_for(SETTLING_TIME);
-    script.restart_member(0, 0);
     script.order_recovery(0, &dead_members);
+    let voter = script.initial_members[4];
+    script.wait_until("the seal begins", |cluster| cluster.get_status(voter).is_sealed);
+    script.restart_member(0, 0);
     script.wait_until("the seal ends", has_majority_sealed);
     assert!(script.get_record(0).find_slot(successor.get_key()).is_some());
     script.run_for(SETTLING_TIME);
@@ -316,9 +318,7 @@ fn a_successor_that_missed_a_stable_write_is_not_listed_with_its_old_shard() {
     assert_eq!(script.get_record(0).find_slot(successor.get_key()), None);
 }
 
-/// Open bug: journal/bugs/dead-candidate-stalled-a-majority-seal.md.
 #[test]
-#[should_panic(expected = "the home needs a second order")]
 fn one_order_recovers_a_home_whose_successor_has_just_died() {
     let mut script = Script::start();
     let successor = start_ready_successor(&mut script, 0);
