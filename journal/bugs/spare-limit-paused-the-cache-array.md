@@ -4,6 +4,8 @@
 
 **Cause.** `--spare-limit`, and the limit to which `create` lowers itself, went to the cache array too. With a limit below its lines, one lagging member paused every write of the volume.
 
-**Fix.** The cache array always reserves a spare for each line. A volume that exists keeps the limit of its layout, until a migration.
+**Fix.** The cache array always reserves a spare for each line. An older volume keeps the limit in its layout, and a host ignores it there, so each cache member that starts gets the full reserve. The limit only pauses writes, so members may differ in it.
 
-**Test.** `a_silent_cache_member_pauses_no_write_at_the_spare_limit_of_the_homes`.
+**Cost.** A host plans up to 82 MB more for each such member than `create` reserved. It is resident only while a member lags.
+
+**Tests.** `a_silent_cache_member_pauses_no_write_at_the_spare_limit_of_the_homes` and `a_cache_member_of_an_older_volume_gets_no_reduced_spare_limit`.

@@ -125,9 +125,16 @@ impl ArrayLayout {
         self.genesis.geometry.loss_tolerance().saturating_sub(1) as u8
     }
 
+    /// Ignores the `spare_limit` that a volume from before 0.4.0 has for its cache array, whose pause would stop every write.
+    pub(crate) fn get_member_config(&self) -> MemberConfig {
+        let spare_limit = self.member_config.spare_limit.filter(|_| self.role != ArrayRole::Cache);
+        MemberConfig { spare_limit, ..self.member_config.clone() }
+    }
+
     /// Returns the memory of one member, with the part of its plan that `get_bytes` selects.
     pub(crate) fn compute_member_bytes(&self, get_bytes: fn(MemoryPlan) -> u64) -> u64 {
-        let plan = MemoryPlan::new(self.genesis.geometry, self.genesis.sector_count, &self.member_config);
+        let plan =
+            MemoryPlan::new(self.genesis.geometry, self.genesis.sector_count, &self.get_member_config());
         get_bytes(plan) + crate::cluster::MEMBER_OVERHEAD_BYTES
     }
 

@@ -14,6 +14,7 @@ fn reboot_member(script: &mut Script, slot: usize) -> NodeId {
     script.kill(member);
     let candidate = script.start_member(0, slot);
     script.set_dead_members(candidate, &[], PrefillKind::Successor);
+    script.set_rebooted_members(candidate, &[member]);
     candidate
 }
 
@@ -134,12 +135,51 @@ fn count_commits_during_fill(replace_member: ReplaceMember) -> u32 {
     commit_count
 }
 
-/// Open bug: the dead member stays in the record, and holds `stable` back until the swap.
+/// A dead member that stays in the record holds `stable` back.
 #[test]
-#[should_panic(expected = "writes pause until the fill ends")]
 fn the_fill_after_a_reboot_pauses_no_write_at_a_reduced_spare_limit() {
     assert_eq!(count_commits_during_fill(restart_member), SECTOR_COUNT, "a joiner frees the spares");
     assert_eq!(count_commits_during_fill(reboot_member), SECTOR_COUNT, "writes pause until the fill ends");
+}
+
+/// Starts a candidate that names the live member of `slot` as rebooted, as on an exact copy of its machine.
+fn start_machine_copy(script: &mut Script, slot: usize) -> NodeId {
+    let member = script.initial_members[slot];
+    let candidate = script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor);
+    script.set_rebooted_members(candidate, &[member]);
+    candidate
+}
+
+#[test]
+fn a_copy_of_a_machine_removes_no_silent_member_at_the_full_spare_limit() {
+    let mut script = Script::start();
+    let (members, record) = (script.initial_members.clone(), script.get_record(0).clone());
+    script.isolate(&members[..3]);
+    script.drop_messages(match_kind(MessageKind::RefillReply));
+    (0..3).for_each(|slot| _ = start_machine_copy(&mut script, slot));
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_record(0).slots, record.slots);
+}
+
+#[test]
+fn a_copy_of_a_machine_removes_no_member_that_answers() {
+    let mut script = Script::start_with(|config| config.member.spare_limit = Some(4));
+    let record = script.get_record(0).clone();
+    start_machine_copy(&mut script, 0);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(*script.get_record(0), record);
+}
+
+#[test]
+fn reboots_without_a_read_quorum_report_no_blank_member() {
+    let mut script = Script::start_with(|config| config.member.spare_limit = Some(4));
+    let (writer, record) = (script.writer, script.get_record(0).clone());
+    let blank_reports = script.copy_messages(match_kind(MessageKind::Blank));
+    (0..4).for_each(|slot| _ = reboot_member(&mut script, slot));
+    script.begin_write(writer, SECTOR, V2);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(*script.get_record(0), record);
+    assert_eq!(script.remove_rule(blank_reports).len(), 0);
 }
 
 /// Returns the time until a rebooted slot of a recovered home votes.

@@ -21,9 +21,7 @@ fn get_assignment(kind: EnclaveKind, array: &ArrayLayout, is_successor: bool) ->
     }
 }
 
-/// Open bug: journal/bugs/spare-limit-paused-the-cache-array.md.
 #[test]
-#[should_panic(expected = "the cache member can pause every write")]
 fn a_cache_member_of_an_older_volume_gets_no_reduced_spare_limit() {
     let mut layout = create_layout();
     layout.arrays.iter_mut().for_each(|array| array.member_config.spare_limit = Some(4));
