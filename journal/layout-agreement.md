@@ -29,6 +29,8 @@ Only the chosen ones were built; the others were compared on paper.
 
 A majority is 7 votes, so a dead domain and a host with a full disk together leave enough. A host with a full disk abstains, since it could not keep its promise, but it still applies decided layouts.
 
+If the hosts with a majority are gone, the operator [declares them dead](layout-takeover.md).
+
 A reinstalled host has lost its votes. Quorums of 9 would tolerate that with no further code, since they share 5 votes, but a dead domain and one full disk could then block a change.
 Abstaining until the next generation fails once most hosts have been reinstalled. So such a host first takes over the highest promise and proposal from a majority of the others, or from all of them.
 A host also recovers [after a restore, and again after it has recovered a proposal](bugs/restored-votes-decided-two-layouts.md).

@@ -2,16 +2,24 @@
 //!
 //! Commands propose. The hosts of the preceding generation's first array accept, with one vote for each of its
 //! slots. So the acceptors depend on no `hosts.toml`, and one failure domain has at most a third of the votes.
+//!
+//! A takeover is a ballot for which the operator has declared hosts dead (`journal/layout-takeover.md`).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+
+/// More generations than the hosts that a takeover has declared dead can decide if they return.
+const TAKEOVER_GENERATION_STEP: u64 = 1_000_000;
 
 /// What the agreement reads of a layout.
 pub trait Generation: Clone {
     fn get_generation(&self) -> u64;
     /// Returns the host of each vote on the next generation.
     fn iter_acceptors(&self) -> impl Iterator<Item = &str>;
+    /// Returns the hosts that vote in a takeover, which include the acceptors. It may repeat a host.
+    fn iter_takeover_voters(&self) -> impl Iterator<Item = &str>;
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -187,6 +195,27 @@ pub fn is_majority<'a>(base: &impl Generation, host_names: impl Iterator<Item = 
     2 * host_names.map(count_votes).sum::<usize>() > base.iter_acceptors().count()
 }
 
+/// Returns whether `host_names` complete a phase. A takeover, which has `dead_hosts`, needs every other acceptor, so it
+/// meets each majority that does not consist of `dead_hosts`. A majority of all other hosts makes it meet another takeover.
+fn is_quorum(base: &impl Generation, dead_hosts: &BTreeSet<String>, host_names: &[String]) -> bool {
+    let host_names = BTreeSet::from_iter(host_names.iter().map(String::as_str));
+    if dead_hosts.is_empty() {
+        return is_majority(base, host_names.into_iter());
+    }
+    let is_undeclared = |name: &&str| !dead_hosts.contains(*name);
+    let voters = BTreeSet::from_iter(base.iter_takeover_voters().filter(is_undeclared));
+    base.iter_acceptors().filter(is_undeclared).all(|name| host_names.contains(name))
+        && 2 * voters.intersection(&host_names).count() > voters.len()
+}
+
+/// Returns the generation of a proposal after `base`. That of a takeover replaces whatever only `dead_hosts` have
+/// decided. It depends on the first other host, so that two sides that declare each other dead get different ones.
+pub fn compute_next_generation(base: &impl Generation, dead_hosts: &BTreeSet<String>) -> u64 {
+    let voters = base.iter_acceptors().chain(base.iter_takeover_voters());
+    let step_count = 1 + voters.take_while(|name| dead_hosts.contains(*name)).count() as u64;
+    base.get_generation() + if dead_hosts.is_empty() { 1 } else { step_count * TAKEOVER_GENERATION_STEP }
+}
+
 #[derive(Debug)]
 pub enum BallotOutcome<L> {
     /// A later generation than the base. It may be another command's.
@@ -203,6 +232,7 @@ pub enum BallotOutcome<L> {
 /// A host that is reinstalled after its vote can recover it only from hosts that have already voted.
 pub fn run_ballot<L: Generation>(
     base: &L,
+    dead_hosts: &BTreeSet<String>,
     ballot: Ballot,
     layout: Option<Arc<L>>,
     mut request_votes: impl FnMut(Phase<L>) -> Vec<(String, Vote<L>)>,
@@ -220,7 +250,7 @@ pub fn run_ballot<L: Generation>(
                 Vote::Decided(layout) => return Err(BallotOutcome::Decided(layout)),
             }
         }
-        match is_majority(base, confirm_votes(&phase, &host_names).iter().map(String::as_str)) {
+        match is_quorum(base, dead_hosts, &confirm_votes(&phase, &host_names)) {
             true => Ok(proposals.into_iter().max_by_key(|proposal| proposal.ballot)),
             false => Err(BallotOutcome::NoMajority { round }),
         }

@@ -73,6 +73,9 @@ pub struct Layout {
     /// this generation: see [`Layout::list_retired_hosts`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) retired_hosts: Option<BTreeSet<String>>,
+    /// The retired hosts that the operator has declared dead. They do not vote on the next generation.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) dead_hosts: BTreeSet<String>,
     /// The operator's signature on the other fields, so that no host can forge a layout.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signature: Option<crate::ValueSignature>,
@@ -210,14 +213,16 @@ impl Layout {
         (self.standby_policy, &self.arrays) == (other.standby_policy, &other.arrays)
             && (self.enclave_limit, &self.spare_addresses) == (other.enclave_limit, &other.spare_addresses)
             && (&self.host_keys, &self.retired_hosts) == (&other.host_keys, &other.retired_hosts)
+            && self.dead_hosts == other.dead_hosts
     }
 
     /// Returns false if this layout differs from `base` only in arrays and spare addresses that `host_name` has no part
-    /// in. The hosts of the first array decide each generation, so every one affects them.
+    /// in. Every generation affects the hosts that decide the next one.
     pub(crate) fn affects_host(&self, base: &Self, host_name: &str) -> bool {
         let has_host = |array: &ArrayLayout| array.iter_hosts().any(|host| host == host_name);
         let mut arrays = self.arrays.iter().zip(&base.arrays);
-        has_host(self.get_first_array().1)
+        has_host(self.get_deciding_array().1)
+            || self.dead_hosts != base.dead_hosts
             || arrays.any(|(array, old)| (has_host(array) || has_host(old)) && array != old)
             || self.spare_addresses.get(host_name) != base.spare_addresses.get(host_name)
             || (self.standby_policy, self.enclave_limit) != (base.standby_policy, base.enclave_limit)

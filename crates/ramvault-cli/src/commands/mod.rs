@@ -90,7 +90,7 @@ pub enum Command {
     ReadmitHost(readmit_host::Arguments),
     /// Move enclaves from the fullest hosts to the emptiest, such as new ones
     Rebalance(rebalance::Arguments),
-    /// Give up dead members whose replacements cannot finish filling
+    /// Give up dead members whose replacements cannot finish filling, or dead hosts without which no layout can change
     DeclareDead(declare_dead::Arguments),
     /// Let arrays that have lost 4 to 6 members serve again, without the sectors that needed those
     Recover(recover::Arguments),

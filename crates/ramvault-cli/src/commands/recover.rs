@@ -52,8 +52,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let status = cluster.recover_arrays(&plan, timeout, &create_step_reporter())?;
     println!("recovered {}; {}", format_count(plan.arrays.len(), "array"), format_summary(&status));
     format_lost_sectors(&status).for_each(|warning| eprintln!("{warning}"));
-    if !plan.targets.is_empty() {
+    let layout = cluster.get_layout();
+    if layout.iter_members().any(|(id, member)| plan.targets.get(&id) == Some(&member.host)) {
         println!("slots have moved; give the signer the new addresses.json");
+    } else if !plan.targets.is_empty() {
+        eprintln!("warning: no slot has moved; run `ramvault move --dead` for each host that is gone");
     }
     ensure!(refusals.is_empty(), "{} could not be recovered", format_count(refusals.len(), "array"));
     Ok(())

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 const SMALL_VOLUME: [&str; 4] = ["--arrays", "1", "--sectors", "1000"];
 const DOMAINS: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];
 
-fn copy_directory(source: &Path) -> TempDir {
+pub fn copy_directory(source: &Path) -> TempDir {
     let copy = tempfile::tempdir().unwrap();
     assert_success(Command::new("cp").arg("-a").arg(source.join(".")).arg(copy.path()).output().unwrap());
     copy

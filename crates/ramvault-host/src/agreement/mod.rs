@@ -6,9 +6,11 @@ mod tests;
 
 pub(crate) use compact_phase::CompactPhase;
 use ramvault_control::agreement::{self, Generation};
-pub(crate) use ramvault_control::agreement::{Ballot, BallotOutcome, Ballots, run_ballot};
+pub(crate) use ramvault_control::agreement::{
+    Ballot, BallotOutcome, Ballots, compute_next_generation, run_ballot,
+};
 
-use crate::Layout;
+use crate::{ArrayLayout, Layout};
 
 pub(crate) type Acceptor = agreement::Acceptor<Layout>;
 pub(crate) type Phase = agreement::Phase<Layout>;
@@ -21,12 +23,49 @@ impl Generation for Layout {
     }
 
     fn iter_acceptors(&self) -> impl Iterator<Item = &str> {
-        self.get_first_array().1.members.iter().map(|member| member.host.as_str())
+        let hosts = self.get_deciding_array().1.members.iter().map(|member| member.host.as_str());
+        hosts.filter(|name| !self.dead_hosts.contains(*name))
+    }
+
+    fn iter_takeover_voters(&self) -> impl Iterator<Item = &str> {
+        self.arrays.iter().flat_map(ArrayLayout::iter_hosts).filter(|name| !self.dead_hosts.contains(*name))
+    }
+}
+
+impl Layout {
+    /// Returns the array whose hosts decide the next generation, with its index: the first of those with the fewest
+    /// slots on `dead_hosts`.
+    pub(crate) fn get_deciding_array(&self) -> (usize, &ArrayLayout) {
+        if self.dead_hosts.is_empty() {
+            return self.get_first_array();
+        }
+        let count_dead_slots = |array: &ArrayLayout| {
+            array.members.iter().filter(|member| self.dead_hosts.contains(&member.host)).count()
+        };
+        let arrays = self.arrays.iter().enumerate().filter(|(_, array)| !array.is_erased());
+        arrays.min_by_key(|(_, array)| count_dead_slots(array)).expect("a valid layout has a volume")
+    }
+
+    /// Ends the declaration of each dead host that is readmitted, or has no slot or standby left.
+    pub(crate) fn prune_dead_hosts(&mut self) {
+        let is_retired =
+            |name: &String| self.retired_hosts.as_ref().is_some_and(|names| names.contains(name));
+        self.dead_hosts.retain(|name| {
+            is_retired(name) && self.arrays.iter().flat_map(ArrayLayout::iter_hosts).any(|host| host == name)
+        });
+    }
+
+    pub(crate) fn has_acceptors(&self) -> bool {
+        self.iter_acceptors().next().is_some()
     }
 }
 
 pub(crate) fn is_acceptor(base: &Layout, host_name: &str) -> bool {
     agreement::is_acceptor(base, host_name)
+}
+
+pub(crate) fn is_takeover_voter(base: &Layout, host_name: &str) -> bool {
+    base.iter_takeover_voters().any(|name| name == host_name)
 }
 
 pub(crate) fn is_majority<'a>(base: &Layout, host_names: impl Iterator<Item = &'a str>) -> bool {

@@ -79,7 +79,8 @@ impl Simulation {
             };
             names.iter().filter(has_vote).cloned().collect()
         };
-        let outcome = run_ballot(&self.base, ballot, Some(layout), request_votes, confirm_votes);
+        let outcome =
+            run_ballot(&self.base, &BTreeSet::new(), ballot, Some(layout), request_votes, confirm_votes);
         if let BallotOutcome::Decided(layout) = &outcome {
             self.decisions.borrow_mut().insert(layout.capacity);
         }
@@ -251,4 +252,21 @@ fn rebooted_hosts_recover_from_each_other_beside_one_dead_domain() {
     assert!(can_recover(&rebooted, &["1", "2", "3"]));
     assert!(!can_recover(&rebooted, &["2", "3"]), "6 of 13 votes are silent");
     assert!(!can_recover(&Acceptor::new_recovering(), &["1", "2", "3"]), "the peers have no saved votes");
+}
+
+#[test]
+fn a_dead_host_has_no_vote_until_it_is_readmitted() {
+    let mut layout = create_base();
+    layout.arrays[1].members = layout.arrays[0].members.clone();
+    layout.arrays.truncate(2);
+    layout.arrays[1].members[0].host = "5".to_owned();
+    layout.dead_hosts = BTreeSet::from(["0", "1", "2"].map(str::to_owned));
+    layout.retired_hosts = Some(layout.dead_hosts.clone());
+    layout.prune_dead_hosts();
+    assert_eq!(Vec::from_iter(layout.iter_acceptors()), ["5", "3", "4", "3", "4"]);
+    assert!(!is_majority(&layout, ["0", "1", "2"].into_iter()), "the dead hosts form a second majority");
+
+    layout.retired_hosts = Some(BTreeSet::new());
+    layout.prune_dead_hosts();
+    assert!(layout.iter_acceptors().eq(create_base().iter_acceptors()));
 }

@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 
 use super::{Cluster, STATUS_TIMEOUT, is_reachable};
 use crate::agreement::{
-    Acceptor, Ballot, BallotOutcome, Ballots, CompactPhase, Phase, Vote, is_acceptor, run_ballot,
+    Acceptor, Ballot, BallotOutcome, Ballots, CompactPhase, Phase, Vote, compute_next_generation,
+    is_acceptor, is_takeover_voter, run_ballot,
 };
 use crate::control::{
     ChangeRequest, ChannelError, HostClient, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts,
@@ -29,6 +30,35 @@ const MAX_BALLOT_BACKOFF: Duration = Duration::from_millis(300);
 pub(super) const CONFLICT_MESSAGE: &str =
     "another command changed the layout; run this one again when that one has finished";
 
+/// Too few hosts have voted on a generation.
+#[derive(Debug)]
+pub(super) struct NoQuorumError(String);
+
+impl std::fmt::Display for NoQuorumError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for NoQuorumError {}
+
+impl NoQuorumError {
+    fn new(base: &Layout, is_takeover: bool, errors: &[String]) -> Self {
+        let (array, errors) = (base.get_deciding_array().0, errors.join("; "));
+        Self(match is_takeover {
+            true => format!(
+                "every other host with a slot of array {array}, and most other hosts of the layout, must agree to the \
+                 declaration: {errors}"
+            ),
+            false => format!(
+                "hosts with more than half of array {array}'s slots must agree to layout generation {}: {errors}. If \
+                 their machines are gone for good, see `ramvault declare-dead --hosts`",
+                base.generation + 1
+            ),
+        })
+    }
+}
+
 impl Cluster {
     /// Completes the generation that an interrupted command may have left accepted, so that a plan starts from it.
     pub(super) fn settle_layout(&self) -> Result<ClusterStatus> {
@@ -40,14 +70,14 @@ impl Cluster {
             "no host that answers has a layout or an enclave of this volume, so it may be erased; see `ramvault status`"
         );
         self.check_unsigned_layout()?;
-        match self.decide_layout(&self.get_layout(), None, &status)? {
+        match self.decide_layout(&self.get_layout(), None, &status, &BTreeSet::new())? {
             Some(_) => Ok(self.get_status()),
             None => Ok(status),
         }
     }
 
     /// An endorsed layout may have neither a signature nor a checksum, so only the hosts' copies can reveal damage.
-    fn check_unsigned_layout(&self) -> Result<()> {
+    pub(super) fn check_unsigned_layout(&self) -> Result<()> {
         let layout = self.get_layout();
         if layout.signature.is_some() {
             return Ok(());
@@ -98,9 +128,13 @@ impl Cluster {
         layout.retired_hosts.get_or_insert_with(|| base.list_retired_hosts(&self.deployment().hosts));
         layout.check_retired_hosts(base)?;
         layout.host_keys = self.hosts.collect_host_keys(&layout.host_keys);
-        layout.generation += 1;
+        layout.prune_dead_hosts();
+        ensure!(layout.has_acceptors(), "no slot would remain on a host that is not declared dead");
+        // Only `declare_dead_hosts` adds any.
+        let dead_hosts = &layout.dead_hosts - &base.dead_hosts;
+        layout.generation = compute_next_generation(&**base, &dead_hosts);
         let layout = Arc::new(layout);
-        let decided = self.decide_layout(base, Some(layout.clone()), status)?;
+        let decided = self.decide_layout(base, Some(layout.clone()), status, &dead_hosts)?;
         ensure!(
             decided.is_some_and(
                 |decided| decided.generation == layout.generation && decided.has_same_plan(&layout)
@@ -144,21 +178,24 @@ impl Cluster {
     }
 
     /// Returns the decided layout after it has published and adopted it. Without `layout`, there may be none.
+    /// With `dead_hosts`, the ballot is a takeover.
     fn decide_layout(
         &self,
         base: &Arc<Layout>,
         mut layout: Option<Arc<Layout>>,
         status: &ClusterStatus,
+        dead_hosts: &BTreeSet<String>,
     ) -> Result<Option<Arc<Layout>>> {
+        let is_takeover = !dead_hosts.is_empty();
         let (start, mut ballot) = (Instant::now(), Ballot { round: 1, proposer_id: generate_random_id() });
         loop {
             // Each ballot signs again, because the key may have been rotated since the last one.
             layout.iter_mut().try_for_each(|layout| self.hosts.keyring.sign_layout(Arc::make_mut(layout)))?;
             let mut errors = Vec::new();
-            let request_votes = |phase| self.request_votes(base, phase, status, &mut errors);
+            let request_votes = |phase| self.request_votes(base, phase, is_takeover, status, &mut errors);
             let confirm_votes =
                 |phase: &Phase, names: &[String]| self.confirm_votes(base, phase, status, names);
-            match run_ballot(&**base, ballot, layout.clone(), request_votes, confirm_votes) {
+            match run_ballot(&**base, dead_hosts, ballot, layout.clone(), request_votes, confirm_votes) {
                 BallotOutcome::Undecided => return Ok(None),
                 BallotOutcome::Decided(decided) => {
                     // Saved last, so that the directory never has a generation that no host knows.
@@ -173,13 +210,9 @@ impl Cluster {
                     std::thread::sleep(draw_backoff(MAX_BALLOT_BACKOFF));
                 }
                 BallotOutcome::NoMajority { .. } => {
-                    errors.extend(status.hosts.iter().filter_map(|host| host.error.clone()));
-                    bail!(
-                        "hosts with more than half of array {}'s slots must agree to layout generation {}: {}",
-                        base.get_first_array().0,
-                        base.generation + 1,
-                        errors.join("; ")
-                    );
+                    let hosts = status.hosts.iter().filter(|host| !dead_hosts.contains(&host.name));
+                    errors.extend(hosts.filter_map(|host| host.error.clone()));
+                    bail!(NoQuorumError::new(base, is_takeover, &errors));
                 }
             }
         }
@@ -189,15 +222,20 @@ impl Cluster {
         &self,
         base: &Arc<Layout>,
         phase: Phase,
+        is_takeover: bool,
         status: &ClusterStatus,
         errors: &mut Vec<String>,
     ) -> Vec<(String, Vote)> {
-        let clients = self
-            .hosts
-            .create_clients(|host| is_acceptor(base, &host.name) && is_reachable(status, &host.name));
+        let is_voter = if is_takeover { is_takeover_voter } else { is_acceptor };
+        let clients =
+            self.hosts.create_clients(|host| is_voter(base, &host.name) && is_reachable(status, &host.name));
         let mut votes = Vec::new();
-        let (compact, compact_hosts) = (CompactPhase::new(base, &phase), list_change_receivers(status));
-        let request = ChangeRequest::CastVote { base: base.clone(), phase };
+        let compact = CompactPhase::new(base, &phase).filter(|_| !is_takeover);
+        let compact_hosts = list_change_receivers(status);
+        let request = match is_takeover || !base.dead_hosts.is_empty() {
+            true => ChangeRequest::CastVoteWithoutDeadHosts { base: base.clone(), phase, is_takeover },
+            false => ChangeRequest::CastVote { base: base.clone(), phase },
+        };
         let timeout = compute_vote_timeout(base, clients.len());
         let results = query_hosts(clients, timeout, move |client| {
             let compact = compact.clone().filter(|_| compact_hosts.contains(&client.host.name));

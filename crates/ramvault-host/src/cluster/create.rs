@@ -416,6 +416,7 @@ impl HostSet {
             spare_addresses,
             enclave_limit,
             retired_hosts: Some(self.directory.load_retired_hosts()?),
+            dead_hosts: Default::default(),
             signature: None,
         };
         self.keyring.sign_layout(&mut layout)?;

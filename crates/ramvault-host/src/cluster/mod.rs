@@ -9,6 +9,7 @@ mod commit;
 mod compatibility;
 mod convert;
 mod create;
+mod dead_hosts;
 mod dead_members;
 mod erase;
 mod host_keys;
@@ -187,7 +188,7 @@ impl Cluster {
     fn limit_status_scope(&self, hosts: &BTreeSet<&str>) -> StatusScope<'_> {
         let layout = self.get_layout();
         let arrays = layout.arrays.iter().filter(|array| array.iter_hosts().any(|host| hosts.contains(host)));
-        let peers = arrays.chain([layout.get_first_array().1]).flat_map(|array| array.iter_hosts());
+        let peers = arrays.chain([layout.get_deciding_array().1]).flat_map(|array| array.iter_hosts());
         self.reports.lock().scope = Some(peers.chain(hosts.iter().copied()).map(str::to_owned).collect());
         StatusScope(&self.reports)
     }

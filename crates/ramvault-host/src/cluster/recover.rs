@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use ramvault_protocol::{PrefillKind, RecoverOrder};
 use ramvault_transport::MAX_SESSION_SILENCE;
 
+use super::commit::NoQuorumError;
 use super::dead_members::{LastReports, check_no_enclave, check_no_session};
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
 use crate::control::{Access, ChangeRequest, Request, query_hosts};
@@ -141,7 +142,11 @@ impl Cluster {
                 self.send_orders(plan, &arrays, &status);
             } else {
                 progress("starting enclaves", 0, targets.len() as u64);
-                self.start_joiners(&targets)?;
+                match self.start_joiners(&targets) {
+                    // The slots stay where they are, and the caller finds that in the layout.
+                    Err(error) if error.is::<NoQuorumError>() && self.has_quorum_enclaves(&arrays) => {}
+                    result => result?,
+                }
                 started_arrays.extend(arrays);
             }
             std::thread::sleep(POLL_INTERVAL);
@@ -184,11 +189,9 @@ impl Cluster {
         targets: &BTreeMap<SlotId, String>,
         stops_at_quorum: bool,
     ) -> Result<BTreeMap<SlotId, String>> {
-        let is_available = |host: &str| is_reachable(status, host) && !is_drained(status, host);
         // An earlier array of the plan may have moved the slot's enclave.
-        let lacks_host = |member: &&SlotStatus| {
-            !member.holds_slot() && !is_available(&member.host) && !targets.contains_key(&member.get_id())
-        };
+        let lacks_host =
+            |member: &&SlotStatus| needs_new_host(status, member) && !targets.contains_key(&member.get_id());
         let ids =
             Vec::from_iter(status.arrays[index].members.iter().filter(lacks_host).map(SlotStatus::get_id));
         let (mut new_targets, mut errors) = (BTreeMap::new(), Vec::new());
@@ -222,6 +225,16 @@ impl Cluster {
             errors[0]
         );
         Ok(new_targets)
+    }
+
+    /// Returns whether each of `arrays` gets a read quorum although no slot moves, as from candidates on its standbys.
+    fn has_quorum_enclaves(&self, arrays: &BTreeSet<usize>) -> bool {
+        let (status, layout) = (self.get_status(), self.get_layout());
+        arrays.iter().all(|&index| {
+            let members = status.arrays[index].members.iter();
+            members.filter(|member| needs_new_host(&status, member)).count()
+                <= layout.arrays[index].genesis.geometry.loss_tolerance()
+        })
     }
 
     fn start_joiners(&self, targets: &BTreeMap<SlotId, String>) -> Result<()> {
@@ -289,6 +302,10 @@ impl Cluster {
             client.send_request::<()>(Request::Change(request.clone()))
         });
     }
+}
+
+fn needs_new_host(status: &ClusterStatus, member: &SlotStatus) -> bool {
+    !member.holds_slot() && (!is_reachable(status, &member.host) || is_drained(status, &member.host))
 }
 
 /// Fails if a member that `recovery` would remove from the newest record has a session, or a host may run it.

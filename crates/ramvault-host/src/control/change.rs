@@ -19,6 +19,9 @@ pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(10);
 pub(crate) enum ChangeRequest {
     /// `Vote` on the generation after `base`, which a lagging host applies first.
     CastVote { base: Arc<Layout>, phase: Phase },
+    /// `Vote`: like `CastVote`, in a takeover or for a `base` with dead hosts. Release 0.4.0 refuses it, because its
+    /// daemon would recover lost votes from the dead hosts.
+    CastVoteWithoutDeadHosts { base: Arc<Layout>, phase: Phase, is_takeover: bool },
     /// `Vote`: like `CastVote`, for a host whose layout is the base.
     CastCompactVote(CompactPhase),
     /// `()`: takes or renews the exclusive right to create a volume on this host, whose layout must have

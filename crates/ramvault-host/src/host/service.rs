@@ -329,11 +329,16 @@ impl Service {
 
     fn handle_change(&self, request: ChangeRequest, volume_id: Option<ArrayId>) -> Result<Value> {
         match request {
-            ChangeRequest::CastVote { base, phase } => return Ok(to_value(self.cast_vote(base, phase)?)?),
+            ChangeRequest::CastVote { base, phase } => {
+                return Ok(to_value(self.cast_vote(base, phase, false)?)?);
+            }
+            ChangeRequest::CastVoteWithoutDeadHosts { base, phase, is_takeover } => {
+                return Ok(to_value(self.cast_vote(base, phase, is_takeover)?)?);
+            }
             ChangeRequest::CastCompactVote(phase) => {
                 let base = self.get_layout().context("the host has no layout")?;
                 let phase = phase.restore_phase(&base, &self.keyring)?;
-                return Ok(to_value(self.cast_vote(base, phase)?)?);
+                return Ok(to_value(self.cast_vote(base, phase, false)?)?);
             }
             ChangeRequest::RenewDrain { margins } => return Ok(self.renew_drain(margins)?.into()),
             ChangeRequest::GetInstanceId => return Ok(self.instance_id.into()),

@@ -16,6 +16,7 @@ struct LaterFields {
     enclave_limit: Option<usize>,
     host_keys: HostKeys,
     retired_hosts: Option<BTreeSet<String>>,
+    dead_hosts: BTreeSet<String>,
 }
 
 impl Serialize for Layout {
@@ -31,7 +32,7 @@ impl<'de> Deserialize<'de> for Layout {
             // `check_signed_copy` reports a copy that does not parse.
             && let Some(Ok(fields)) = layout.signature.as_ref().map(|signature| signature.parse_copy::<LaterFields>())
         {
-            layout.retired_hosts = fields.retired_hosts;
+            (layout.retired_hosts, layout.dead_hosts) = (fields.retired_hosts, fields.dead_hosts);
             if layout.spare_addresses.is_empty()
                 && layout.enclave_limit.is_none()
                 && layout.host_keys.is_empty()

@@ -65,7 +65,7 @@ impl Layout {
         indexes.map(|index| self.arrays[index].genesis.compute_id()).collect()
     }
 
-    /// Returns the first array that is not erased, with its index. Its hosts decide the next generation.
+    /// Returns the first array that is not erased, with its index.
     pub(crate) fn get_first_array(&self) -> (usize, &ArrayLayout) {
         let mut arrays = self.arrays.iter().enumerate();
         arrays.find(|(_, array)| !array.is_erased()).expect("a valid layout has a volume")

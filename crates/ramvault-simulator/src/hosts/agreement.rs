@@ -3,8 +3,10 @@
 //! Commands compete, lose messages and stop before they publish, each generation has other acceptors, and hosts reboot
 //! or get older votes back. It has its own layouts and random numbers, so it changes nothing else in a run.
 
+mod takeover;
+
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ramvault_control::agreement::{
@@ -24,6 +26,7 @@ struct Layout {
     /// That of the command that made it.
     proposer_id: u64,
     acceptors: Vec<String>,
+    hosts: Vec<String>,
 }
 
 impl Generation for Layout {
@@ -33,6 +36,10 @@ impl Generation for Layout {
 
     fn iter_acceptors(&self) -> impl Iterator<Item = &str> {
         self.acceptors.iter().map(String::as_str)
+    }
+
+    fn iter_takeover_voters(&self) -> impl Iterator<Item = &str> {
+        self.hosts.iter().map(String::as_str)
     }
 }
 
@@ -51,12 +58,17 @@ impl HostState {
         }
     }
 
-    fn cast_vote(&mut self, base: &Arc<Layout>, phase: Phase<Layout>) -> Option<Vote<Layout>> {
+    fn cast_vote(
+        &mut self,
+        base: &Arc<Layout>,
+        phase: Phase<Layout>,
+        is_takeover: bool,
+    ) -> Option<Vote<Layout>> {
         if self.layout.generation > base.generation {
             return Some(Vote::Decided(self.layout.clone()));
         }
         self.apply_layout(base);
-        (!self.acceptor.is_recovering).then(|| self.acceptor.cast_vote(phase))
+        (is_takeover || !self.acceptor.is_recovering).then(|| self.acceptor.cast_vote(phase))
     }
 }
 
@@ -76,7 +88,8 @@ impl Agreement {
     pub fn new(seed: u64, machine_count: usize) -> Self {
         let (mut random, host_count) = (Random::new(!seed), machine_count.min(MAX_HOST_COUNT));
         let acceptors = draw_acceptors(&mut random, host_count);
-        let layout = Arc::new(Layout { generation: 1, proposer_id: 0, acceptors });
+        let hosts = (0..host_count).map(format_host).collect();
+        let layout = Arc::new(Layout { generation: 1, proposer_id: 0, acceptors, hosts });
         let mut acceptor = Acceptor::default();
         acceptor.advance_generation(layout.generation);
         let hosts = vec![HostState { layout: layout.clone(), acceptor }; host_count];
@@ -112,20 +125,27 @@ impl Agreement {
         self.command_count += 1;
         let (proposer_id, acceptors) =
             (self.command_count, draw_acceptors(&mut self.random, self.hosts.len()));
-        let layout = Arc::new(Layout { generation: base.generation + 1, proposer_id, acceptors });
+        let layout = Arc::new(Layout {
+            generation: base.generation + 1,
+            proposer_id,
+            acceptors,
+            hosts: base.hosts.clone(),
+        });
         let hosts = RefCell::new(&mut self.hosts);
         let request_votes = |phase: Phase<Layout>| {
             let names =
                 reached.iter().map(|&index| format_host(index)).filter(|name| is_acceptor(&**base, name));
             let request_vote = |name: String| {
-                let vote = hosts.borrow_mut()[parse_host(&name)].cast_vote(base, phase.clone())?;
+                let vote = hosts.borrow_mut()[parse_host(&name)].cast_vote(base, phase.clone(), false)?;
                 Some((name, vote))
             };
             names.filter_map(request_vote).collect()
         };
         let ballot = Ballot { round: proposer_id, proposer_id };
         let BallotOutcome::Decided(decided) =
-            run_ballot(&**base, ballot, Some(layout), request_votes, |_, names| names.to_vec())
+            run_ballot(&**base, &BTreeSet::new(), ballot, Some(layout), request_votes, |_, names| {
+                names.to_vec()
+            })
         else {
             return None;
         };

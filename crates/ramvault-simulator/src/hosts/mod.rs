@@ -105,6 +105,7 @@ pub fn run_host_seed(seed: u64, options: RunOptions) -> Coverage {
         simulation.run_agreement_round();
     }
     simulation.agreement.check_progress();
+    simulation.agreement.check_takeovers();
     simulation.check_progress();
     simulation.coverage.add("steps", simulation.cluster.get_step_count());
     simulation.coverage

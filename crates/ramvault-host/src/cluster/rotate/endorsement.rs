@@ -29,7 +29,7 @@ impl HostSet {
         clients.iter_mut().for_each(|client| client.volume_id = Some(base.volume_id));
         let reports = query_hosts(clients, ROTATION_TIMEOUT, query_signed_layouts);
 
-        let (chain, array) = (self.keyring.get_chain(), base.get_first_array().1);
+        let (chain, array) = (self.keyring.get_chain(), base.get_deciding_array().1);
         // The hosts' layout may then be newer than the directory's, although no majority agrees on it.
         let is_key_lost = self.has_lost_signature(base);
         let is_unendorsed = |layout: &Layout| {

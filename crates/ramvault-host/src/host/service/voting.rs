@@ -15,8 +15,8 @@ impl Service {
         VoteFile::new(&self.directory.get_host_path(&self.config.name))
     }
 
-    /// The caller holds `change_lock`.
-    pub(super) fn cast_vote(&self, base: Arc<Layout>, phase: Phase) -> Result<Vote> {
+    /// The caller holds `change_lock`. A takeover asks every acceptor from which this host could recover a vote.
+    pub(super) fn cast_vote(&self, base: Arc<Layout>, phase: Phase, is_takeover: bool) -> Result<Vote> {
         if let Some(newer) = self.get_layout().filter(|layout| layout.generation > base.generation) {
             return Ok(Vote::Decided(newer));
         }
@@ -24,7 +24,7 @@ impl Service {
         self.accept_layout(base, None)?;
         let mut acceptor = self.acceptor.lock().clone();
         ensure!(
-            !acceptor.is_recovering && acceptor.base_generation == generation,
+            (is_takeover || !acceptor.is_recovering) && acceptor.base_generation == generation,
             "the host's files were lost or restored, and it has not recovered its votes from the other hosts yet"
         );
         let proposed_layout =
