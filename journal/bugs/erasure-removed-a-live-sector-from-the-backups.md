@@ -21,4 +21,4 @@ The model test erased only after a discard, and excused a sector whose last reco
 
 **Still open.** Backups of 0.4.0 have such records, and nothing in them tells an overwrite from a deletion. `restore --until` reads an earlier backup.
 
-**Test.** `a_backup_keeps_a_sector_that_is_overwritten_and_erased_during_its_scan`. The model test now fails on an erased item in a backup.
+**Test.** `a_backup_keeps_a_sector_that_is_overwritten_and_erased_during_its_scan`. The model test and the simulator now fail on an erased item in a backup. The simulator had demanded the opposite, and still does for every other scan.

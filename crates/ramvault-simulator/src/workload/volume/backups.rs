@@ -309,10 +309,12 @@ impl VolumeWorkload {
         ScanItem { sector, value }: ScanItem,
     ) {
         let erased_below = self.signers[index].backups.erased_below.get(&sector).copied().unwrap_or_default();
+        // A backup keeps the values of its instant, which `check_scans` verifies.
+        let is_backup = self.backups.scans[id as usize].is_partial;
         match &value {
             ScanValue::Stored(value) => {
                 assert!(
-                    value.version >= erased_below || value.content.get_body().is_none(),
+                    is_backup || value.version >= erased_below || value.content.get_body().is_none(),
                     "erasure: a scan returned version {} of sector {sector}, erased below {erased_below}",
                     value.version
                 );
@@ -329,7 +331,10 @@ impl VolumeWorkload {
                 self.coverage.add("lost_items", 1);
             }
             ScanValue::Missing => self.coverage.add("missing_items", 1),
-            ScanValue::Erased => self.coverage.add("erased_items", 1),
+            ScanValue::Erased => {
+                assert!(!is_backup, "durability: an erasure removed sector {sector} from a backup");
+                self.coverage.add("erased_items", 1);
+            }
         }
         let scan = &mut self.backups.scans[id as usize];
         let is_second = scan.is_partial
