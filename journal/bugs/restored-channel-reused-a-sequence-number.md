@@ -23,3 +23,9 @@ Found by a model tester. One transfer followed the last backup of the payer's vo
 **Cost.** 32 bytes of the channel. A transfer stays pending if a new payer starts it, a payee of 0.4.0 decides it, and the reply is lost until that payee is upgraded. A payer that still runs 0.4.0 after its restore keeps the bug.
 
 **Test.** `a_decision_of_release_4_settles_only_a_transfer_that_that_release_has_started`.
+
+## Still open: the transfer stays pending
+
+The payer could give a refused transfer the payee's next number. But a backup can also hold a pending transfer that the payee has credited since, and whose slot has moved on. The payee keeps only each slot's last transfer, so it refuses both alike, and the second would be credited twice. Telling them apart needs a step at the restore that marks the channel and judges its pending transfers, and the restored balances need the same reconciliation. This was argued, and nothing was built.
+
+`a_new_transfer_settles_after_a_restore_of_its_channel` is expected to fail.

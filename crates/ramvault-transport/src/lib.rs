@@ -5,6 +5,7 @@
 
 mod address;
 mod backlog;
+mod client_sockets;
 mod dialer;
 mod endpoint;
 mod links;
@@ -20,6 +21,7 @@ mod verifier;
 mod yield_timer;
 
 pub use address::{Address, AddressError, PortForwarding};
+pub use client_sockets::take_client_descriptors;
 pub use endpoint::{Endpoint, EndpointEvent, EndpointId, EndpointMut, EndpointRef};
 pub use links::SendJob;
 pub use liveness::MAX_SESSION_SILENCE;

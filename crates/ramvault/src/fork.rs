@@ -1,4 +1,4 @@
-//! Ends the futures that a forked child inherits. Only the parent has the threads that would complete them.
+//! Ends the futures and the connections that a forked child inherits. Only the parent has the threads that serve them.
 
 #![allow(unsafe_code)]
 
@@ -12,8 +12,12 @@ use crate::Error;
 static FORK_DEPTH: AtomicU32 = AtomicU32::new(0);
 static FORK_HANDLER: Once = Once::new();
 
-extern "C" fn increment_fork_depth() {
+extern "C" fn handle_fork_in_child() {
     FORK_DEPTH.fetch_add(1, Relaxed);
+    for descriptor in ramvault_transport::take_client_descriptors() {
+        // SAFETY: its owner is on a thread that the child lacks, and so never uses or closes it again.
+        unsafe { libc::close(descriptor) };
+    }
 }
 
 /// The number of forks since the first attach of this process or an ancestor. Unlike the process id, it costs no system
@@ -25,7 +29,7 @@ impl ForkDepth {
     pub fn get_current() -> Self {
         FORK_HANDLER.call_once(|| {
             // SAFETY: the handler is async-signal-safe.
-            unsafe { libc::pthread_atfork(None, None, Some(increment_fork_depth)) };
+            unsafe { libc::pthread_atfork(None, None, Some(handle_fork_in_child)) };
         });
         Self(FORK_DEPTH.load(Relaxed))
     }

@@ -245,6 +245,32 @@ fn futures_from_before_a_fork_fail_in_the_child() {
 }
 
 #[test]
+fn a_forked_child_keeps_no_session_of_its_parent() {
+    let cluster = TestVolume::start(100);
+    let volume = cluster.attach();
+    // SAFETY: the child only sleeps, and never returns.
+    let pid = unsafe {
+        let pid = libc::fork();
+        if pid == 0 {
+            libc::sleep(120);
+            libc::_exit(0);
+        }
+        pid
+    };
+    assert!(pid > 0);
+    block_on(volume.close()).unwrap();
+    let options = ramvault::Options { attach_timeout: Duration::from_secs(60), ..Default::default() };
+    let result =
+        block_on(ramvault::Volume::attach_if_unused(&cluster.credential, &cluster.addresses, options));
+    // SAFETY: `pid` is this test's child, and has not been reaped.
+    unsafe {
+        libc::kill(pid, libc::SIGKILL);
+        libc::waitpid(pid, &mut 0, 0);
+    }
+    result.expect("the child has kept the sessions");
+}
+
+#[test]
 fn close_and_retire_take_effect_although_their_futures_are_dropped() {
     let cluster = TestVolume::start(100);
     let volume = cluster.attach();

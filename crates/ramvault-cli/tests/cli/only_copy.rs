@@ -357,3 +357,16 @@ fn the_only_copy_outlasts_a_sigkill() {
         result => _ = result.unwrap(),
     }
 }
+
+/// Open bug: an erased volume is only silent.
+#[test]
+#[should_panic(expected = "the server waits for an erased volume")]
+fn a_server_exits_at_the_first_signal_after_a_forced_down() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    block_on(fill_home(&cluster).close()).unwrap();
+    let (server, _) = start_loaded_serve(&cluster);
+    assert_success(cluster.run(&["down", "--yes", "--force"]));
+    server.terminate();
+    let mut lines = std::iter::from_fn(|| server.log.recv_timeout(TIMEOUT).ok());
+    assert!(!lines.any(|line| line.contains(WARNING)), "the server waits for an erased volume");
+}

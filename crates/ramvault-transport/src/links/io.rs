@@ -17,6 +17,7 @@ use socket2::Socket;
 use super::handshake::Phase;
 use super::paused_client::ClientPath;
 use super::{CloseCause, Link, Links, Role};
+use crate::client_sockets::ClientSocketEntry;
 use crate::liveness::{Liveness, TimerAction};
 use crate::sender::SendHalf;
 use crate::verifier::Signal;
@@ -149,6 +150,9 @@ impl Links {
         self.last_link_serial += 1;
         self.links[index] = Some(Link {
             serial: self.last_link_serial,
+            client_socket_entry: (!self.is_enclave)
+                .then(|| ClientSocketEntry::register_socket(&socket))
+                .flatten(),
             sender: SendHalf::new(Arc::clone(&socket), domain),
             socket,
             reader: FrameReader::default(),

@@ -26,6 +26,7 @@ use self::io::{Listeners, Readiness};
 use self::offload::Deferred;
 pub use self::offload::SendJob;
 use self::paused_client::ClientPath;
+use crate::client_sockets::ClientSocketEntry;
 use crate::dialer::AddressHint;
 use crate::liveness::Liveness;
 use crate::peer_delay::PeerDelay;
@@ -136,6 +137,8 @@ impl Role {
 struct Link {
     /// A later link has a higher one.
     serial: u64,
+    /// `None` in an enclave. It precedes `socket`, so that it is dropped first.
+    client_socket_entry: Option<ClientSocketEntry>,
     socket: Arc<Socket>,
     sender: SendHalf,
     reader: FrameReader,

@@ -40,7 +40,8 @@ fn enable_keepalive(socket: &Socket) -> io::Result<()> {
 impl Link {
     /// The client's side. Without this record, the enclave ends the session when its probes are unanswered.
     pub(super) fn queue_source_address(&mut self) {
-        if self.peer.as_ref().is_some_and(|peer| peer.version >= FIRST_SOURCE_ADDRESS_VERSION)
+        if self.client_socket_entry.is_some()
+            && self.peer.as_ref().is_some_and(|peer| peer.version >= FIRST_SOURCE_ADDRESS_VERSION)
             && let Some(address) = self.socket.local_addr().ok().and_then(|address| address.as_socket())
         {
             self.queue_value(Header::for_session(kind::SOURCE_ADDRESS), &normalize_address(address));

@@ -349,6 +349,23 @@ fn a_transfer_from_a_restored_channel_does_not_pass_for_an_earlier_one() {
     assert_eq!(payer.show_wallet(WALLETS[1])["pending_amount"], 500);
 }
 
+/// Open bug: the payer cannot tell a new transfer from a restored one that its payee has credited.
+#[test]
+#[should_panic(expected = "the transfer stays pending")]
+fn a_new_transfer_settles_after_a_restore_of_its_channel() {
+    let partitions = start_partitions(2, &[]);
+    let (payer, channel_sector) = (&partitions[0], 1);
+    let old_channel = payer.cluster.attach().read(channel_sector).wait().unwrap();
+    route_request(&partitions, 0, &create_transfer(WALLETS[0], 1, 1, 1, WALLETS[0]));
+    payer.cluster.attach().write(channel_sector, old_channel.data().unwrap()).wait().unwrap();
+
+    let mut messages = list_messages(&payer.call(&create_transfer(WALLETS[1], 1, 500, 1, WALLETS[1])));
+    while let Some((destination, message)) = messages.pop() {
+        messages.extend(list_messages(&partitions[destination].call(&message)));
+    }
+    assert_ne!(payer.show_wallet(WALLETS[1])["pending_amount"], 500, "the transfer stays pending");
+}
+
 #[test]
 fn a_settled_transfer_keeps_its_result_until_it_is_fetched() {
     let partitions = start_partitions(2, &[]);
