@@ -118,6 +118,8 @@ pub enum ArrayEvent {
         /// The last unacknowledged write that the seal has kept, or 0. Each later one is sent again in full.
         last_kept_token: u64,
     },
+    /// Follows `Attached`, if the array has ever had a majority seal.
+    EarlierMajoritySeal,
     /// The array has a quorum, and the attach waits until its connected owner has restored it or has stayed silent.
     AwaitingRestore,
     Committed {

@@ -15,8 +15,10 @@ const MAX_BACKFILL_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum ScanPurpose {
-    /// Adds the headers that protocol version 5 did not store. It yields to the callers.
+    /// Follows the attach of a home whose majority seal no signer may have seen. It yields like a backfill.
     #[default]
+    Repair,
+    /// Adds the headers that protocol version 5 did not store. It yields to the callers.
     Backfill,
     /// Follows a majority seal. It does not yield, because a crash of the signer would lose what it has not rewritten.
     Restore,
@@ -81,6 +83,14 @@ impl<C> VolumeState<C> {
     pub(super) fn start_scan(&mut self, array: usize, purpose: ScanPurpose) {
         let scan = self.scans.by_array.entry(array).or_default();
         (scan.purpose, scan.next_index, scan.retry_index) = (scan.purpose.max(purpose), 0, None);
+    }
+
+    /// The members cannot tell a lost sector from a tombstone or the outdated copy of a line, and report each such cell
+    /// as damaged until it is rewritten.
+    pub(super) fn start_repair_scan(&mut self, array: usize) {
+        if array != self.layout.cache_array() && self.serving_config.is_none() {
+            self.start_scan(array, ScanPurpose::Repair);
+        }
     }
 
     /// A restore follows a majority seal that no signer saw. No offer replaces the home's damaged copy of a sector that has
@@ -149,7 +159,7 @@ impl<C> VolumeState<C> {
         }
         let indexes = scan.next_index..sector_count.min(scan.next_index.saturating_add(batch_length as u32));
         (scan.next_index, scan.open_read_count) = (indexes.end, indexes.len());
-        if scan.purpose == ScanPurpose::Backfill {
+        if scan.purpose != ScanPurpose::Restore {
             self.scans.last_backfill = Some((array, self.now));
         }
         let commands =

@@ -276,6 +276,7 @@ impl<C> VolumeState<C> {
             ArrayEvent::WrongLifecycle(lifecycle) => self.handle_inactive_array(array, lifecycle),
             ArrayEvent::BackupRecord(record) => self.handle_backup_record(&record),
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
+            ArrayEvent::EarlierMajoritySeal => self.start_repair_scan(array),
             ArrayEvent::AwaitingRestore => {
                 self.arrays[array].recovery.has_awaited_restore = true;
                 self.wake_recovery_waiters(array);

@@ -175,6 +175,8 @@ impl ArrayWriter {
                 self.state = State::Attached;
                 self.log.start_at(self.record.start);
                 self.events.push_back(ArrayEvent::Attached { epoch });
+                self.events
+                    .extend((self.record.majority_segment.0 > 0).then_some(ArrayEvent::EarlierMajoritySeal));
             }
             State::Attaching(Request { fixed_epoch: Some(own_epoch), .. }) if own_epoch <= epoch => {
                 self.stop(ArrayEvent::Fenced { epoch })

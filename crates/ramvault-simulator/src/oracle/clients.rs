@@ -234,6 +234,7 @@ impl WriterHistory {
             }
             ArrayEvent::LifecycleChanged
             | ArrayEvent::MajoritySealed { .. }
+            | ArrayEvent::EarlierMajoritySeal
             | ArrayEvent::AwaitingRestore
             | ArrayEvent::BackupRecord(_) => {}
             ArrayEvent::Probed(_) | ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}

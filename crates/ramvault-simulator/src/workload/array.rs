@@ -181,6 +181,7 @@ impl ArrayWorkload {
             | ArrayEvent::Availability(_)
             | ArrayEvent::Members(_)
             | ArrayEvent::MajoritySealed { .. }
+            | ArrayEvent::EarlierMajoritySeal
             | ArrayEvent::AwaitingRestore
             | ArrayEvent::BackupRecord(_) => {}
             ArrayEvent::OwnerQuery { .. } | ArrayEvent::OwnerReport { .. } | ArrayEvent::Labels { .. } => {}

@@ -353,9 +353,8 @@ fn a_salvage_reads_the_other_lines_beside_a_lost_line_without_a_header() {
     assert_eq!(signer.read_counter(&mut cluster), (VolumeVersion::UNWRITTEN, 0));
 }
 
-/// Open bug: only a signer that has seen the majority seal rewrites such cells, and `status` reports each as a lost sector.
+/// `status` reports each damaged cell as a lost sector.
 #[test]
-#[should_panic(expected = "members report a lost sector")]
 fn a_tombstone_is_not_reported_as_lost_after_a_recovery_without_a_signer() {
     let mut cluster = start_cluster();
     let mut predecessor = Signer::attach(&mut cluster);
