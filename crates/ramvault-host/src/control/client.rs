@@ -38,6 +38,18 @@ impl HostClient {
         self.run_exchange(request, |mut channel| receive_response(&mut channel))
     }
 
+    /// Like [`Self::send_request`]. It calls `on_connection` once the host has proven its identity.
+    pub fn send_observed_request<T: DeserializeOwned>(
+        &self,
+        request: Request,
+        on_connection: impl Fn(),
+    ) -> Result<T> {
+        self.run_exchange(request, |mut channel| {
+            on_connection();
+            receive_response(&mut channel)
+        })
+    }
+
     /// Returns the channel for the reports of `own_name`.
     pub fn open_session(&self, own_name: &str) -> Result<ControlChannel> {
         self.run_exchange(Request::OpenSession { host_name: own_name.to_owned() }, |mut channel| {

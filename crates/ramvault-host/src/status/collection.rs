@@ -21,6 +21,9 @@ use crate::{HostConfig, Layout, SlotId};
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(1700);
 /// How long a host may be silent before the others are asked about its members.
 const SURVEY_DELAY: Duration = Duration::from_millis(400);
+/// A survey costs the hosts several times a report. So beyond this many slots it omits those of connected hosts, whose
+/// reports it would only delay further.
+const MAX_LATE_SURVEY_SLOTS: usize = 1024;
 /// Above a host's timeout for one probe, so that a late report does not hide a firewall.
 const MIN_PROBE_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Lets the refill replies arrive that were on their way when the last needed voter failed.
@@ -114,9 +117,12 @@ impl StatusSources<'_> {
         let (known_generation, (sender, receiver)) = (self.layout.generation, channel());
         let (known_layout, (voter_sender, voter_receiver)) = (self.layout.clone(), channel());
         let (own_sender, cache) = (voter_sender.clone(), self.reports.clone());
+        let connected_hosts = Arc::new(Mutex::new(BTreeSet::new()));
+        let connections = connected_hosts.clone();
         let request_report = move |client: &HostClient| {
             let report = ReportCache::get_report(&cache, &client.host.name, || {
-                client.send_request(Request::GetStatus { known_generation })
+                let record_connection = || _ = connections.lock().insert(client.host.name.clone());
+                client.send_observed_request(Request::GetStatus { known_generation }, record_connection)
             })?;
             *report_time.lock() = Instant::now();
             let voters = report.slots.iter().filter(|slot| slot.is_voter()).map(SlotStatus::get_id);
@@ -125,7 +131,8 @@ impl StatusSources<'_> {
             Ok(report)
         };
         let (reports, peer_answers) = thread::scope(|scope| {
-            let survey = thread::Builder::new().spawn_scoped(scope, || self.survey_silent_hosts(receiver));
+            let survey = thread::Builder::new()
+                .spawn_scoped(scope, || self.survey_silent_hosts(receiver, &connected_hosts));
             let prober =
                 thread::Builder::new().spawn_scoped(scope, || self.probe_unlisted_voters(voter_receiver));
             let own_report = self.own_host.map(|host| {
@@ -207,6 +214,7 @@ impl StatusSources<'_> {
     fn survey_silent_hosts(
         &self,
         answered_hosts: Receiver<(String, Vec<SlotId>)>,
+        connected_hosts: &Mutex<BTreeSet<String>>,
     ) -> Vec<(usize, PeerAnswer)> {
         let deadline = Instant::now() + SURVEY_DELAY;
         let receive_report =
@@ -215,12 +223,7 @@ impl StatusSources<'_> {
         let (mut answered, voters): (BTreeSet<_>, Vec<_>) = std::iter::from_fn(receive_report).unzip();
         answered.extend(own_name);
         let voters = BTreeSet::from_iter(voters.into_iter().flatten());
-        let silent = self.layout.iter_members().filter(|(id, member)| {
-            let mut standbys = self.layout.arrays[id.array].standbys.iter();
-            !answered.contains(&member.host)
-                || (!voters.contains(id) && standbys.any(|standby| !answered.contains(&standby.host)))
-        });
-        let slots: Vec<_> = silent.map(|(id, _)| id).collect();
+        let slots = list_survey_slots(&self.layout, &answered, &connected_hosts.lock(), &voters);
         if slots.is_empty() {
             return Vec::new();
         }
@@ -251,6 +254,31 @@ impl SlotStatus {
     }
 }
 
+/// Returns the slots whose members may run on a host outside `answered_hosts`. Those hosts have reported `voters`.
+fn list_survey_slots(
+    layout: &Layout,
+    answered_hosts: &BTreeSet<String>,
+    connected_hosts: &BTreeSet<String>,
+    voters: &BTreeSet<SlotId>,
+) -> Vec<SlotId> {
+    let list_slots = |is_silent: &dyn Fn(&String) -> bool| {
+        let silent = layout.iter_members().filter(|(id, member)| {
+            let mut standbys = layout.arrays[id.array].standbys.iter();
+            is_silent(&member.host)
+                || (!voters.contains(id) && standbys.any(|standby| is_silent(&standby.host)))
+        });
+        Vec::from_iter(silent.map(|(id, _)| id))
+    };
+    let mut slots = list_slots(&|host| !answered_hosts.contains(host));
+    if slots.len() > MAX_LATE_SURVEY_SLOTS {
+        let is_late = |host: &String| connected_hosts.contains(host) && !answered_hosts.contains(host);
+        slots = list_slots(&|host| !answered_hosts.contains(host) && !is_late(host));
+        // Otherwise one dead host with a standby would add every slot of the late hosts.
+        slots.retain(|&id| !is_late(&layout.get_member(id).host));
+    }
+    slots
+}
+
 fn list_silent_slots(report: &HostReport) -> Vec<SlotId> {
     let silent = report.slots.iter().filter(|slot| slot.pid.is_some() && !slot.has_answered());
     silent.map(SlotStatus::get_id).collect()
@@ -275,4 +303,29 @@ fn is_loss_unchanged(earlier: &ArrayStatus, later: &ArrayStatus) -> bool {
             .collect()
     };
     earlier.state == later.state && list_joiners(earlier) == list_joiners(later)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StandbyLayout;
+    use crate::status::fixtures::create_layout;
+
+    /// Host `h0`, which has a standby, is dead. The others are connected, and only `h1` has reported.
+    fn list_surveyed_hosts(array_count: usize) -> BTreeSet<String> {
+        let mut layout = create_layout();
+        let (host, address) = ("h0".to_owned(), ([127, 0, 1, 0], 7500).into());
+        layout.arrays[0].standbys = vec![StandbyLayout { host, address, is_domain_local: false }];
+        layout.arrays = vec![layout.arrays[0].clone(); array_count];
+        let connected_hosts = (1..13).map(|index| format!("h{index}")).collect();
+        let voters = layout.get_host_slots("h1").into_iter().collect();
+        let slots = list_survey_slots(&layout, &["h1".to_owned()].into(), &connected_hosts, &voters);
+        slots.into_iter().map(|id| layout.get_member(id).host.clone()).collect()
+    }
+
+    #[test]
+    fn a_large_survey_omits_the_slots_of_hosts_that_are_only_late() {
+        assert_eq!(list_surveyed_hosts(65).len(), 12);
+        assert_eq!(list_surveyed_hosts(700), ["h0".to_owned()].into());
+    }
 }
