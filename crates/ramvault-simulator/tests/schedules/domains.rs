@@ -434,3 +434,18 @@ fn a_member_hands_over_to_free_a_domain_that_keeps_three_slots_down() {
     );
     assert_eq!(count_voters_after_handover(3), 1, "the array stays without redundancy");
 }
+
+/// Open bug: a request to hand over names no successor (journal/bugs/leads-on-omissions-and-clones.md).
+#[test]
+#[should_panic(expected = "the clone has taken the slot")]
+fn a_member_hands_over_to_no_clone_of_its_successor() {
+    let mut script = start_script();
+    let (incumbent, clone) =
+        (script.initial_members[0], start_enclave(&mut script, 0, 4, Some(PrefillKind::Successor)));
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_prefill_status(clone).map(|status| status.stage), Some(PrefillStage::Ready));
+    // The successor that the layout names has not started yet.
+    script.request_handover(incumbent, 0);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(count_voters(&script, [clone]), 0, "the clone has taken the slot");
+}

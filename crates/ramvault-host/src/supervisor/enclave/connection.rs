@@ -34,6 +34,7 @@ pub(super) enum RequestKind {
     MemberStart(MemberIndex),
     Status(MemberIndex),
     Limit(MemberIndex),
+    MinRelease(MemberIndex),
     Other,
 }
 

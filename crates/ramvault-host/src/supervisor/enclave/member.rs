@@ -370,8 +370,17 @@ impl HostedMember {
         }
     }
 
+    /// The command repeats its order, and a hung enclave with a full batch of requests could no longer be killed.
     pub(in crate::supervisor) fn raise_min_release(&self, order: &MinReleaseOrder) {
-        self.send_request(MemberRequest::RaiseMinRelease(order.clone()));
+        let (mut state, kind) = (self.enclave.state.lock(), RequestKind::MinRelease(self.index));
+        if state.connection.count_pending(kind) == 0 {
+            self.enclave.send_member_request(
+                &mut state,
+                self.index,
+                kind,
+                MemberRequest::RaiseMinRelease(order.clone()),
+            );
+        }
     }
 
     /// Sends `request` once, right after the member's next status. A paused enclave would otherwise find it

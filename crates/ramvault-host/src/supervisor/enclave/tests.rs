@@ -114,6 +114,33 @@ fn a_hung_enclave_is_not_killed_if_its_next_batch_would_omit_the_abort() {
 }
 
 #[test]
+fn a_hung_enclave_is_killed_after_many_orders_to_raise_min_release() {
+    let order = ReleaseKey::generate().sign_min_release(2);
+    assert!(is_killed_after(
+        |member, _| (0..2 * MAX_DEDICATED_BATCH_REQUESTS).for_each(|_| member.raise_min_release(&order))
+    ));
+}
+
+/// Open bug: each move of a peer queues one request (journal/bugs/stale-proof-killed-a-resumed-voter.md).
+#[test]
+#[should_panic(expected = "the hung enclave is not killed")]
+fn a_hung_enclave_is_killed_after_many_moves_of_its_peers() {
+    let send_addresses = |member: &HostedMember, _: &_| {
+        for port in 0..MAX_DEDICATED_BATCH_REQUESTS as u16 {
+            let address = std::net::SocketAddr::from(([127, 0, 0, 1], port)).into();
+            let request = MemberRequest::SetAddress { slot: ramvault_protocol::Slot(1), address };
+            member.enclave.send_member_request(
+                &mut member.enclave.state.lock(),
+                member.index,
+                RequestKind::Other,
+                request,
+            );
+        }
+    };
+    assert!(is_killed_after(send_addresses), "the hung enclave is not killed");
+}
+
+#[test]
 fn a_hung_enclave_has_an_abort_queued_before_it_is_killed() {
     let (fixture, members) = Fixture::create_hung(EnclaveKind::Dedicated(ID), 1);
     list_as_hung(&members[0]).end_if_unresponsive();
