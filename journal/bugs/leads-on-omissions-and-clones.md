@@ -13,3 +13,4 @@ A member of a later release cannot omit a write that way. Requiring two omission
 
 A handover names no successor, so of two ready candidates for a slot either can win, and the other exits. The sweep draws that, and no shard is lost: the winner is attested, has every sector, and has promised to stay.
 But the slot may then vote on a machine that the layout does not name. A hostile host can move an enclave's address anyway, and for an honest one it takes a running clone of the target during planned work. Closing that needs the successor's key in the host's request to hand over.
+`a_member_hands_over_to_no_clone_of_its_successor` is expected to fail.

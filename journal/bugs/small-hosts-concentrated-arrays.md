@@ -29,12 +29,28 @@ With ample memory, the plans of 660 fleets and policies (5 to 59 hosts, 3 or mor
 - The first version also refused to add a volume to a running group that was narrower than the fleet now permits. The new group took the enclaves of the running volume's standbys, which fell from 9 to 3, and a dead host no longer healed. That part is undone.
 - `--hosts-from` counted 9 unused hosts of one domain as 9, and put a home on 7 hosts, as 0.4.0 does. It now counts at most the domain's limit: `an_added_volume_shares_enclaves_if_the_unused_hosts_are_mostly_in_one_domain`.
 - On 7 large and 9 small hosts, the wider plan has no standbys. That stays, because the narrow plan lost data with two failures.
-- With a domain of one host, 4,096 arrays take 7 s of CPU on 90 hosts and 13 s on 1,000 for the first of two passes, in a development build. Release 0.4.0 takes 0.04 and 0.34 s.
+- With a domain of one host, 4,096 arrays took 8 s of CPU on 90 hosts. The search divided the arrays for each group count, also for those that it skipped or that exceed the hosts' enclaves. It now takes 0.06 s.
 
-**Still open.**
+**Second fix.** If small hosts could not hold their share even at the least reserve, `create` still concentrated an array, and so did `move` and an added volume. `status` checked only the domain limit, and `rebalance` only the loads.
+The measure is now the host tolerance: how many hosts, whichever they are, hold at most as many members as the array can lose. `placement/tolerance.rs` computes it, and the best one of a fleet.
 
-- If small hosts cannot hold one member of every array even at the least reserve, the groups fill them in order, and the last ones leave out all of them. Taking turns would span more hosts.
-- `move` and the standbys take the best host that has capacity, and a running volume's reserve is fixed. So they too can put a second enclave on a host while a full one has none.
-- `status` checks only the domain limit. `rebalance` repairs this layout once the small hosts have the memory, because its loads are uneven. It ignores a concentration with even loads.
+| command | rule |
+|---|---|
+| `create`, also with `--hosts-from` | Refuses a volume below the best tolerance of the available hosts. The search ranks the tolerance above the number of hosts |
+| `move` | Refuses a result below both the present tolerance and that of the same plan without limits on capacity |
+| `move --dead`, `recover`, a standby, a drain in three zones | Proceeds. Filling a slot that is down adds one member and at most one to any set of hosts, so it never lowers the tolerance. A drain's alternative is a reboot without the members |
+| `rebalance` | First moves members of a concentrated array. It enlarges the array's largest domain only if that gains a host failure |
+| `status`, the metrics | Report the tolerance. `status` warns if the hosts permit more |
 
-**Test.** `a_new_volume_spans_all_hosts_and_domains_whatever_their_memory`, the other tests of `placement/spread`, and `the_spare_limit_is_lowered_before_a_small_host_is_left_out`.
+`--allow-concentration` overrides both refusals.
+
+| option | verdict |
+|---|---|
+| Check each generation at its commit | No. The first layout has no commit, a refusal midway leaves a half-done move, and `convert` passes through concentrated steps. A plan is bound to its generation anyway, and no step of a move is below both its start and its end |
+| `status` fails | No. It would fail from the addition of a host until the `rebalance`, and the runbooks wait for it |
+| An added volume starts its own group beside a concentrated one | No. That was the first version above, which took the standbys' enclaves |
+
+**Cost.** One full host of 13 now blocks `create`, and a grown fleet may need a `rebalance` before another volume. Beside a lost array, `rebalance` cannot run, so that takes the option.
+A `rebalance` does not credit the memory that its own moves free, so full hosts may need a second run. It cannot exchange enclaves between hosts that are all full.
+
+**Tests.** `no_command_concentrates_an_array_without_consent_and_a_rebalance_spreads_it`, `a_dead_host_is_evacuated_although_that_concentrates_an_array`, `the_max_host_tolerance_equals_that_of_an_exhaustive_search`, the tests of `placement/spread`, and `the_spare_limit_is_lowered_before_a_small_host_is_left_out`.
