@@ -57,4 +57,4 @@ One run each, with the test profile's binaries on a shared 32-core machine. The 
 
 ## Limits
 
-- The seal waits for every member that is not removable. One slow member beside four crashes delays it until that member answers or an order names it.
+- A home's seal waits for every member that is not removable. The cache array's [can keep a slow one](bugs/slow-member-delayed-a-majority-seal.md).

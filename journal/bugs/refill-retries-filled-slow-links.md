@@ -1,4 +1,4 @@
-# Retries of a refill filled slow links (partly open)
+# Retries of a refill filled slow links
 
 **Found by** a model tester of the core, on real processes.
 
@@ -46,5 +46,22 @@ Before, on the shared link with 16,384 sectors, 213 of 220 calls failed in 150 s
 
 **A first version** doubled that time also for arrays without a read quorum, which come first. A model tester of the refill showed that they then held back all others on a fast link. They keep 1 s: `a_stalled_joiner_makes_no_other_wait`.
 
-**Open.** The remaining failures are in the first 30 s. Every voter probes for every join, and repeats that after 20 ms: 35,000 probes in 10 s. A longer stagger would delay every seal after an outage, and was not tried.
-`a_join_on_a_slow_link_costs_each_voter_at_most_two_probes_per_peer` is expected to fail.
+## The probes of a join
+
+The remaining failures were in the first 30 s. Every voter probes for every join, and repeated that to every peer after 20 ms: 35,000 probes in 10 s.
+
+**Fix.** A probe that no peer has answered is repeated to one peer, because the link is then down or slow. If that copy is answered first, the earlier ones were lost, and all peers are asked again at once.
+It is safe, because a probe's result counts the same answers. No member is found silent before it has been asked again on a link that works.
+
+| repeated to, with 300 ms each way | probes for one join in the simulator |
+|---|--:|
+| every peer | 1,056 |
+| every peer, with a stagger of 600 ms per slot after a failure | 605 |
+| four peers | 480 |
+| **one peer** | 264 |
+
+A longer stagger also delays every seal after an outage. Yielding to a lower slot's probe was not built, because surveys and catch-up send the same message.
+
+**Cost.** After an outage, a seal starts one round trip later. A voter that picks a dead peer waits for its next retry, while the other voters pick other peers.
+
+**Test.** `a_join_on_a_slow_link_costs_each_voter_at_most_two_probes_per_peer`.

@@ -162,7 +162,9 @@ impl Gather {
     pub fn has_quorum(&self) -> bool {
         self.replies.len() >= self.geometry.read_quorum()
             || (self.replies.len() >= self.geometry.majority_quorum()
-                && self.occupied_slots.is_some_and(|slots| slots == self.get_responding_slots()))
+                && self
+                    .occupied_slots
+                    .is_some_and(|slots| slots.difference(self.get_responding_slots()).is_empty()))
     }
 
     /// Returns false, and ignores `shards`, for a repeated answer or one that lists other sectors.

@@ -142,6 +142,34 @@ fn the_fill_after_a_reboot_pauses_no_write_at_a_reduced_spare_limit() {
     assert_eq!(count_commits_during_fill(reboot_member), SECTOR_COUNT, "writes pause until the fill ends");
 }
 
+/// Open bug without a safe fix: journal/bugs/reboot-paused-writes.md.
+#[test]
+#[should_panic(expected = "writes pause until the fill ends")]
+fn the_reboot_of_unidentified_hardware_pauses_no_write_at_a_reduced_spare_limit() {
+    let commit_count = count_commits_during_fill(|script, slot| {
+        let candidate = reboot_member(script, slot);
+        script.set_rebooted_members(candidate, &[]);
+        candidate
+    });
+    assert_eq!(commit_count, SECTOR_COUNT, "writes pause until the fill ends");
+}
+
+/// Open bug without a safe fix: journal/bugs/slow-successor-blocked-erasure.md.
+#[test]
+#[should_panic(expected = "erasure waits for the fill")]
+fn erasure_does_not_wait_for_the_fill_after_a_reboot() {
+    let mut script = Script::start();
+    let writer = script.writer;
+    script.drop_messages(match_kind(MessageKind::RefillReply));
+    reboot_member(&mut script, 0);
+    script.write(writer, SECTOR, V2);
+    let token = script.begin_wait_stable(writer);
+    assert!(
+        script.run_until(SETTLING_TIME, |cluster| cluster.is_stable(writer, token)),
+        "erasure waits for the fill"
+    );
+}
+
 /// Starts a candidate that names the live member of `slot` as rebooted, as on an exact copy of its machine.
 fn start_machine_copy(script: &mut Script, slot: usize) -> NodeId {
     let member = script.initial_members[slot];

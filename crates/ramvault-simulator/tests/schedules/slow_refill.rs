@@ -71,9 +71,7 @@ fn a_decoder_repeats_a_lost_request_before_the_joiner_does() {
     }
 }
 
-/// Open bug: journal/bugs/refill-retries-filled-slow-links.md.
 #[test]
-#[should_panic(expected = "the voters' probes fill the link")]
 fn a_join_on_a_slow_link_costs_each_voter_at_most_two_probes_per_peer() {
     let mut script = Script::start();
     script.hold_messages(|_| true);
@@ -89,5 +87,6 @@ fn a_join_on_a_slow_link_costs_each_voter_at_most_two_probes_per_peer() {
             break;
         }
     }
+    assert_ne!(script.get_status(joiner).role, Role::Blank);
     assert!(probe_count <= 2 * SLOT_COUNT * SLOT_COUNT, "the voters' probes fill the link: {probe_count}");
 }

@@ -308,7 +308,18 @@ impl Member {
     /// This decides only when to stop waiting. Giving up on a sector takes a `LossProof`.
     fn expects_no_answer(&self, task: &GatherTask) -> bool {
         task.gather.get_responding_slots() == self.record.get_occupied_slots()
-            || task.attempt_count >= FINAL_ATTEMPT
+            || (task.attempt_count >= FINAL_ATTEMPT
+                && task.gather.get_answered_slots().len() >= self.geometry.read_quorum())
+    }
+
+    /// Returns the silent members without which a majority seal and its refill may proceed, as long as every write
+    /// decodes. One without a session is awaited, because the proof of a blocked refill counts on that.
+    pub(in crate::member) fn list_slow_slots(&self) -> SlotSet {
+        let connected_slots = self.get_other_slots().difference(self.recovery.disconnected_slots);
+        connected_slots
+            .iter()
+            .filter(|&slot| !self.geometry.has_spares() && self.guess_is_silent(slot))
+            .collect()
     }
 
     fn classify_awaited_slots(&self, task: &GatherTask) -> AwaitedSlots {
@@ -322,6 +333,10 @@ impl Member {
 
     /// Keeps `task`, which has a decode only while its answers may suffice or no more are expected.
     fn advance_gather(&mut self, mut task: GatherTask) {
+        if matches!(task.purpose, Purpose::Refill { .. }) && self.awaits_read_quorum() {
+            task.gather.occupied_slots =
+                Some(self.record.get_occupied_slots().difference(self.list_slow_slots()));
+        }
         let is_ready =
             task.gather.has_quorum() && (task.purpose != Purpose::Scrub || self.expects_no_answer(&task));
         if !is_ready {

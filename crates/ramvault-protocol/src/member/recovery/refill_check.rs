@@ -68,11 +68,13 @@ impl Member {
         let connected_slots = restarted_slots.difference(self.recovery.disconnected_slots);
         // An unanswered message makes the transport close the session with a dead machine.
         connected_slots.iter().for_each(|slot| self.send_status(slot));
-        let has_their_shards = self.recovery.gathers.iter().any(|task| {
+        // A decode may have begun without them, while they were only slow.
+        let may_deliver_range = self.recovery.gathers.iter().any(|task| {
             matches!(task.purpose, Purpose::Refill { .. })
-                && !task.gather.get_responding_slots().intersection(restarted_slots).is_empty()
+                && (task.decode.is_some()
+                    || !task.gather.get_responding_slots().intersection(restarted_slots).is_empty())
         });
-        if connected_slots.is_empty() && !has_their_shards {
+        if connected_slots.is_empty() && !may_deliver_range {
             let needs_gather = self.get_answered_refill_check().is_some_and(|check| {
                 // A blocked joiner repeats no check, and further restarts cannot unblock it.
                 check.restarted_slots == restarted_slots

@@ -101,6 +101,7 @@ impl Member {
         let (voters, answered, removable) = (probe.voters, probe.answered, self.list_removable_slots());
         MajorityProof::find(self.geometry, &self.record, voters, answered, removable)
             .filter(|_| self.supports_majority_seal())
+            .filter(|proof| proof.kept_slots().difference(self.list_slow_slots()).is_empty())
     }
 
     /// Returns true while the seal of a home would list a candidate that has sent nothing since the order. A dead one

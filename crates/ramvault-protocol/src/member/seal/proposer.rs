@@ -9,6 +9,7 @@ use crate::backoff::{compute_backoff, is_due};
 use crate::log_position::{LogPosition, find_durable_version};
 use crate::member::Member;
 use crate::member::evidence::PromiseProof;
+use crate::member::membership::Targets;
 use crate::message::{Ballot, Body};
 use crate::{Backoff, Destination, Record, RecordFormat, Slot, SlotSet, Timestamp, Version};
 
@@ -84,6 +85,10 @@ struct Proposal {
 }
 
 impl Proposal {
+    fn is_unanswered_probe(&self, own_slot: Slot) -> bool {
+        matches!(self.phase, Phase::Probe { .. }) && self.answered.iter().all(|slot| slot == own_slot)
+    }
+
     fn get_ballot(&self) -> Option<Ballot> {
         match self.phase {
             Phase::Probe { .. } => None,
@@ -211,7 +216,13 @@ impl Member {
             Phase::Accept { ballot, ref record, .. } => Body::Accept { ballot, record: record.clone() },
         };
         let unanswered = self.record.get_occupied_slots().difference(proposal.answered);
-        self.send_request(unanswered, &request);
+        // Without any answer, the link is down or slow. Every voter repeats its probe, and all those copies would fill it.
+        if proposal.retry_count > 0 && proposal.is_unanswered_probe(self.slot) {
+            let index = self.slot.index() + request_id as usize;
+            self.ask_targets(Targets::from(unanswered).take_one(index), &request);
+        } else {
+            self.send_request(unanswered, &request);
+        }
     }
 
     fn abandon_proposal(&mut self) {
@@ -271,12 +282,14 @@ impl Member {
         else {
             return;
         };
-        let own_ballot = proposal.get_ballot();
+        let (own_ballot, mut has_link_returned) = (proposal.get_ballot(), false);
+        let is_first_answer = from != self.slot && proposal.is_unanswered_probe(self.slot);
         match (&mut proposal.phase, reply) {
             (
                 Phase::Probe { attempts, result },
                 Body::ProbeReply { probe_id, progress, is_writer_silent, is_damaged, .. },
             ) if let Some(&(_, send_time)) = attempts.iter().find(|&&(id, _)| id == probe_id) => {
+                has_link_returned = is_first_answer && probe_id != attempts[0].0;
                 // A margin also needs the slower members.
                 if result.voters.len() < self.geometry.read_quorum() || self.seal.reasons.needs_margin() {
                     self.seal.proposer.round_trip =
@@ -338,7 +351,9 @@ impl Member {
             _ => return,
         }
         proposal.answered.insert(from);
-        self.advance_phase();
+        if !self.advance_phase() && has_link_returned {
+            self.send_phase_requests();
+        }
     }
 
     /// Returns true if the phase had its quorum and has ended.
@@ -392,8 +407,16 @@ impl Member {
                     self.hold_proposals();
                     return true;
                 };
-                self.counters.majority_seals += 1;
                 let start = self.choose_majority_start(&positions, refilling_promises);
+                let holders = positions
+                    .iter()
+                    .filter(|(slot, position)| position.last >= start && !refilling_promises.contains(*slot));
+                if !proof.permits_start(self.geometry, holders.count()) {
+                    self.seal.proposer.record_failed_probe();
+                    self.hold_proposals();
+                    return true;
+                }
+                self.counters.majority_seals += 1;
                 let record = Arc::new(self.create_majority_record(start, &proof));
                 let (promisers, removed_slots) = (proposal.answered, self.list_removed_slots(&record));
                 self.start_phase(Phase::MajorityLevel { ballot, record, promisers, removed_slots });

@@ -53,6 +53,9 @@ fn one_declared_death_among_exits_needs_an_order() {
     script.kill(rebooted);
     let joiner = script.start_member(0, 4);
     script.set_dead_members(joiner, &[rebooted], PrefillKind::Successor);
+    for member in script.get_members(0).into_iter().skip(5) {
+        script.set_disconnected_slots(member, (0..5).map(ramvault_protocol::Slot).collect());
+    }
     assert_no_member_seals(&mut script);
     script.order_recovery(0, &[rebooted]);
     check_recovery(script, Written(V1));
@@ -69,16 +72,29 @@ fn the_exit_of_an_earlier_member_does_not_remove_its_successor() {
     assert_no_member_seals(&mut script);
 }
 
+/// Only the silent member's promise shows that the write never committed, and its 5 shards do not decode.
 #[test]
-fn a_silent_member_delays_the_seal_and_stays() {
+fn a_silent_member_delays_the_seal_of_an_undecodable_write_and_stays() {
+    let mut script = start_cache_array();
+    let (writer, members) = (script.writer, script.initial_members.clone());
+    script.orphan_write(writer, V2, &members[4..9]);
+    script.isolate(&members[12..]);
+    restart_members(&mut script, 0..4);
+    assert!(!script.run_until(SETTLING_TIME, has_majority_sealed), "the seal has kept the write");
+    script.heal();
+    wait_until_recovered(&mut script);
+    assert!(script.get_record(0).find_slot(members[12].get_key()).is_some());
+    check_recovery(script, Written(V1));
+}
+
+/// The array is within its fault limit, so a level must reach a write quorum.
+#[test]
+fn a_silent_member_beside_three_crashes_causes_no_majority_seal() {
     let mut script = start_cache_array();
     let silent_member = script.initial_members[12];
     script.isolate(&[silent_member]);
-    restart_members(&mut script, 0..4);
+    restart_members(&mut script, 0..3);
     assert_no_member_seals(&mut script);
-    script.heal();
-    wait_until_recovered(&mut script);
-    assert!(script.get_record(0).find_slot(silent_member.get_key()).is_some());
 }
 
 #[test]
@@ -242,16 +258,16 @@ fn a_candidate_whose_incumbent_was_only_declared_dead_permits_no_seal() {
     assert_no_member_seals(&mut script);
 }
 
-/// Open bug: the seal waits for every member that is not removable (journal/majority-seal.md).
 #[test]
-#[should_panic(expected = "the seal waits for the slow member")]
 fn one_slow_member_does_not_delay_the_recovery_from_four_crashes() {
     let mut script = start_cache_array();
     let slow_member = script.initial_members[12];
     let delay = script.hold_messages(move |envelope| envelope.involves_any(&[slow_member]));
     restart_members(&mut script, 0..4);
-    let has_sealed = script.run_until(SETTLING_TIME, has_majority_sealed);
+    assert!(script.run_until(SETTLING_TIME, has_majority_sealed), "the seal waits for the slow member");
+    let writer = script.writer;
+    script.write(writer, SECTOR, V2);
+    assert!(script.get_record(0).find_slot(slow_member.get_key()).is_some());
     script.release(delay);
-    check_recovery(script, Written(V1));
-    assert!(has_sealed, "the seal waits for the slow member");
+    check_recovery(script, Written(V2));
 }
