@@ -7,9 +7,12 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use ramvault_protocol::migration::{Migration, OnlineMigration, Side};
+use ramvault_protocol::volume::{ExportCommand, Operation as VolumeOperation};
 
 use crate::migration::{Attachment, RETRY_DELAY, Volumes};
-use crate::{Addresses, Credential, Error, MigrationError, MigrationStep, Volume, block_on};
+use crate::{
+    Addresses, Credential, Error, MigrationError, MigrationStep, Operation, Volume, VolumeId, block_on,
+};
 
 /// Eight full read requests to one home (`journal/online-migration.md`).
 const MAX_BATCH_SIZE: usize = 1024;
@@ -61,7 +64,8 @@ impl Volume {
     /// can both volumes serve. The new volume gets this attachment's [`Options`](crate::Options).
     ///
     /// After an error in a step before [`MigrationStep::Retire`], this volume still serves, and the same call
-    /// continues. After a later one, or a crash, [`migrate_volume`](crate::migrate_volume) does.
+    /// continues. After a later one, or a crash, [`migrate_volume`](crate::migrate_volume) does. Once the target has a
+    /// copy, [`wait_erased`](Self::wait_erased) fails between the attempts, until [`abandon_migration`](Self::abandon_migration).
     ///
     /// ```
     /// use ramvault::{OnlineMigrationSpec, testing::TestVolume};
@@ -137,5 +141,13 @@ impl Volume {
         let cutover_duration = cutover_start.get().elapsed();
         block_on(attachment.hand_over(target));
         Ok(OnlineMigrationReport { copied_count, cutover_duration })
+    }
+
+    /// Lets [`wait_erased`](Self::wait_erased) succeed again after a failed migration to `target`.
+    ///
+    /// Erase that volume first, with `ramvault down --force`. The signer cannot tell an erased volume from a silent one.
+    pub fn abandon_migration(&self, target: VolumeId) -> Operation<()> {
+        let command = VolumeOperation::Export(ExportCommand::ForgetTarget(target));
+        Operation::new(self.get_current().get_attachment().driver.submit_for_migration(command), |_| Some(()))
     }
 }

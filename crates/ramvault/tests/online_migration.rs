@@ -237,6 +237,64 @@ fn close_ends_a_wait_erased_that_waits_for_the_target() {
     block_on(close).unwrap();
 }
 
+/// Ends a migration by a panic of its callback, after it has copied every sector.
+fn fail_migration_after_copy(volume: &Volume, target: &TestVolume) {
+    let report_progress = |step, _, _| assert_ne!(step, MigrationStep::Verify);
+    let defaults = OnlineMigrationSpec::new(&target.credential, &target.addresses);
+    let spec = OnlineMigrationSpec { report_progress: &report_progress, ..defaults };
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| volume.migrate_to(&spec).is_ok())).unwrap_err();
+}
+
+fn create_refusal(target: &TestVolume) -> Result<(), Error> {
+    let target = target.credential.compute_volume_id();
+    Err(Error::Overloaded { cause: Overload::UnfinishedMigration { target } })
+}
+
+#[test]
+fn wait_erased_fails_after_a_failed_migration_until_its_target_is_abandoned() {
+    let (source, target) = start_volumes();
+    let volume = attach(&source, 1000);
+    volume.write(1, b"old key").wait().unwrap();
+    fail_migration_after_copy(&volume, &target);
+    let version = volume.discard(1).wait().unwrap();
+    volume.abandon_migration(source.credential.compute_volume_id()).wait().unwrap();
+    assert_eq!(volume.wait_erased(1, version).wait(), create_refusal(&target), "the target has the key");
+    volume.abandon_migration(target.credential.compute_volume_id()).wait().unwrap();
+    assert_eq!(volume.wait_erased(1, version).wait(), Ok(()));
+}
+
+#[test]
+fn only_a_migration_to_the_same_target_covers_the_copy_of_a_failed_one() {
+    for is_same_target in [true, false] {
+        let (source, target) = start_volumes();
+        let other_target = (!is_same_target).then(|| source.start_migration_target(CAPACITY));
+        let volume = attach(&source, 1000);
+        volume.write(1, b"old key").wait().unwrap();
+        fail_migration_after_copy(&volume, &target);
+        let version = volume.discard(1).wait().unwrap();
+        let next_target = other_target.as_ref().unwrap_or(&target);
+        let (result, erasure) = migrate_with_interruption(&volume, next_target, MigrationStep::Copy, || {
+            volume.wait_erased(1, version)
+        });
+        result.unwrap();
+        assert_eq!(erasure.wait(), if is_same_target { Ok(()) } else { create_refusal(&target) });
+    }
+}
+
+/// Open: `journal/bugs/shards-outlive-erasure-outside-the-members.md`.
+#[test]
+#[should_panic(expected = "the target has the key")]
+fn wait_erased_of_a_later_signer_covers_the_target_of_a_failed_migration() {
+    let (source, target) = start_volumes();
+    let volume = attach(&source, 1000);
+    volume.write(1, b"old key").wait().unwrap();
+    fail_migration_after_copy(&volume, &target);
+    block_on(volume.close()).unwrap();
+    let volume = attach(&source, 1000);
+    let version = volume.discard(1).wait().unwrap();
+    assert_eq!(volume.wait_erased(1, version).wait(), create_refusal(&target), "the target has the key");
+}
+
 #[test]
 fn a_target_that_falls_silent_before_the_copy_ends_the_migration() {
     let (source, target) = start_volumes();

@@ -75,6 +75,7 @@ impl OnlineMigration {
             |cause| migration.create_error::<E>(&migration.source, Step::Probe(Side::Source), cause);
         source.export(ExportCommand::Start).await.map_err(create_error)?;
         let guard = ExportGuard(source);
+        source.export(ExportCommand::SetTarget(migration.target.id)).await.map_err(create_error)?;
 
         let (condition, was_attached) = migration.plan_online_import(environment, self.source_epoch).await?;
         // A fenced signer must not fence its successor's importer. A sector that is lost says nothing about that.

@@ -49,7 +49,8 @@ impl<C> VolumeState<C> {
         self.send_stable_wait(home, id);
         self.send_stable_wait(cache, id);
         self.wait_for_target_erasure(id, self.sectors[key].sector);
-        self.scheduler[id].step = Step::Complete(Ok(Outcome::Erased));
+        // A refusal comes last, so that this volume erases the value in any case.
+        self.scheduler[id].step = Step::Complete(self.check_copy_targets().map(|()| Outcome::Erased));
         Ok(())
     }
 

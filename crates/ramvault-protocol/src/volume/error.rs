@@ -5,7 +5,7 @@ use std::time::Duration;
 use thiserror::Error;
 
 use super::{ArrayName, SectorContent, SectorValue, VolumeVersion};
-use crate::{Epoch, Lifecycle, MemberStates, Unavailability};
+use crate::{Epoch, Lifecycle, MemberStates, Unavailability, VolumeId};
 
 /// After every variant but `OutcomeUnknown`, the operation had no effect and never will.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -105,6 +105,11 @@ pub enum Overload {
     CacheLines { timeout: Duration },
     #[error("a retirement or a migration is already in progress")]
     LifecycleChange,
+    /// Only from `wait_erased`.
+    #[error(
+        "volume {target}, the target of a failed migration, may still have the value; repeat `migrate_to`, or erase that volume and call `abandon_migration`"
+    )]
+    UnfinishedMigration { target: VolumeId },
     #[error("listings of lost sectors, or offers of copies, have {limit} header reads open")]
     HeaderReads { limit: usize },
     #[error("{limit} snapshots are open")]

@@ -6,13 +6,17 @@ use std::time::Duration;
 use super::scheduler::Step;
 use super::{InvalidArgument, OperationId, Outcome, Overload, VolumeError, VolumeState, VolumeStatus};
 use crate::sector_set::SectorSet;
-use crate::{ArrayCommand, SectorIndex, Timestamp};
+use crate::{ArrayCommand, SectorIndex, Timestamp, VolumeId};
 
 /// Completes at once, with `Outcome::Export`.
 #[derive(Clone, Debug)]
 pub enum ExportCommand {
     /// From now on, a write makes its sector pending. A volume has one export at a time.
     Start,
+    /// Names the target. From the first `TakeSectors` on, `WaitErased` fails unless an export to it is running.
+    SetTarget(VolumeId),
+    /// The caller has erased this target, so `WaitErased` no longer needs it. It needs no `Start`.
+    ForgetTarget(VolumeId),
     /// No earlier attempt has copied a sector, so `WaitErased` skips the target until the first `TakeSectors`.
     ExcludeEarlierCopy,
     /// Returns up to `limit` pending sectors, which stay pending.
@@ -57,6 +61,7 @@ pub struct ExportStatus {
 #[derive(Default)]
 pub(super) struct Export {
     phase: ExportPhase,
+    target: Option<VolumeId>,
     has_taken_sectors: bool,
     has_no_earlier_copy: bool,
     pending_sectors: SectorSet,
@@ -110,6 +115,7 @@ impl<C> VolumeState<C> {
             (ExportCommand::End, _) => self.end_export(),
             (_, VolumeStatus::Failed(error)) => return Err(error.clone()),
             (ExportCommand::Start, _) => self.start_export()?,
+            (ExportCommand::ForgetTarget(target), _) => self.copy_targets.retain(|other| other != target),
             (&ExportCommand::SetRetirementSuspended(is_suspended), _) => {
                 self.lifecycle_change.iter_mut().for_each(|change| change.is_suspended = is_suspended);
             }
@@ -120,7 +126,9 @@ impl<C> VolumeState<C> {
         let Some(export) = &mut self.export else { return Ok(Outcome::Export(status.into())) };
         match (command, export.phase) {
             (ExportCommand::ListSectors { limit }, _) => status.sectors = export.list_sectors(limit),
+            (ExportCommand::SetTarget(target), _) => export.target = Some(target),
             (ExportCommand::TakeSectors { sectors, max_erasure_count }, _) => {
+                self.copy_targets.extend(export.target.filter(|target| !self.copy_targets.contains(target)));
                 status = export.take_sectors(sectors, max_erasure_count);
             }
             (ExportCommand::ExcludeEarlierCopy, _) => {
@@ -201,6 +209,13 @@ impl<C> VolumeState<C> {
             export.erasures.push_back((id, sector.into()));
             self.scheduler.block(id);
         }
+    }
+
+    /// Fails while a target has a copy that no running export erases.
+    pub(super) fn check_copy_targets(&self) -> Result<(), VolumeError> {
+        let current = self.export.as_ref().and_then(|export| export.target);
+        let stale = self.copy_targets.iter().find(|&&target| Some(target) != current);
+        stale.map_or(Ok(()), |&target| Err(VolumeError::Overloaded(Overload::UnfinishedMigration { target })))
     }
 
     pub(super) fn get_pause_deadline(&self) -> Option<Timestamp> {

@@ -33,7 +33,7 @@ use super::{
     UnavailableCause, VolumeConfig, VolumeError, VolumeLayout, VolumeVersion,
 };
 use crate::sector_set::SectorSet;
-use crate::{ArrayCommand, ArrayEvent, Epoch, ReadError, Timestamp};
+use crate::{ArrayCommand, ArrayEvent, Epoch, ReadError, Timestamp, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VolumeStatus {
@@ -85,6 +85,8 @@ pub struct VolumeState<C> {
     pub(super) attach: AttachProgress,
     pub(super) lifecycle_change: Option<LifecycleChange<C>>,
     pub(super) export: Option<Box<Export>>,
+    /// The volumes to which this attachment's exports have copied sectors.
+    pub(super) copy_targets: Vec<VolumeId>,
     /// Replaces `config` when a migration activates the volume.
     pub(super) serving_config: Option<VolumeConfig>,
     pub(super) arrays: Vec<ArrayState>,
@@ -154,6 +156,7 @@ impl<C> VolumeState<C> {
             attach: AttachProgress::new(&layout, now.saturating_add(config.attach_timeout)),
             lifecycle_change: None,
             export: None,
+            copy_targets: Vec::new(),
             serving_config: None,
             arrays: (0..layout.array_count()).map(|_| ArrayState::default()).collect(),
             sectors: SectorTable::new(&layout, &config),

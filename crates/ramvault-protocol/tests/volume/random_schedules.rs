@@ -367,7 +367,7 @@ fn classify_result(result: Option<&OperationResult>) -> &'static str {
         Some(
             Ok(Outcome::LifecycleChanged | Outcome::Export(_))
             | Err(VolumeError::Unverified { .. })
-            | Err(VolumeError::Overloaded(Overload::LifecycleChange))
+            | Err(VolumeError::Overloaded(Overload::LifecycleChange | Overload::UnfinishedMigration { .. }))
             | Err(VolumeError::OutcomeUnknown(UnknownCause::InactiveVolume { .. })),
         ) => panic!("the model has no lifecycle, and gave {result:?}"),
     }
