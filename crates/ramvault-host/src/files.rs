@@ -3,8 +3,8 @@
 mod write_timeout;
 
 use std::fs::{DirBuilder, File};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -18,6 +18,7 @@ pub(crate) use write_timeout::{WriteTimeout, enable_write_timeout};
 pub const FORMAT_VERSION: u32 = 1;
 /// Optional, because earlier releases neither write nor read it.
 const CHECKSUM_KEY: &str = "checksum";
+const MAX_SHARED_FILE_BYTES: u64 = 8192;
 
 #[derive(Serialize)]
 struct Versioned<'a, T> {
@@ -111,14 +112,27 @@ fn verify_checksum(bytes: &[u8]) -> Result<()> {
 }
 
 pub(crate) fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let load_file = || -> Result<T> {
-        let bytes = std::fs::read(path)?;
-        let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-        serde_json::from_slice::<FormatHeader>(bytes)?.validate()?;
-        verify_checksum(bytes)?;
-        Ok(serde_json::from_slice(bytes)?)
-    };
+    let load_file = || decode_json(&std::fs::read(path)?);
     load_file().with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    serde_json::from_slice::<FormatHeader>(bytes)?.validate()?;
+    verify_checksum(bytes)?;
+    Ok(serde_json::from_slice(bytes)?)
+}
+
+/// Like [`find_json`], for a small file in a directory that every user can write. It follows no link, and blocks on
+/// no FIFO or lease. Also returns the file's uid.
+pub(crate) fn find_shared_json<T: DeserializeOwned>(path: &Path) -> Result<Option<(T, u32)>> {
+    let file = match File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOFOLLOW).open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let (uid, mut bytes) = (file.metadata()?.uid(), Vec::new());
+    file.take(MAX_SHARED_FILE_BYTES).read_to_end(&mut bytes)?;
+    Ok(Some((decode_json(&bytes)?, uid)))
 }
 
 /// Returns `None` if `path` does not exist.

@@ -24,6 +24,7 @@ mod machines;
 mod placement;
 mod probe;
 mod reservations;
+mod socket_owners;
 mod status;
 mod supervisor;
 mod system;

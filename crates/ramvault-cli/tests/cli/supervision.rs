@@ -8,6 +8,7 @@ mod hung_successors;
 mod leaving;
 mod listeners;
 mod older_enclaves;
+mod other_users;
 mod repair_budget;
 mod restarts;
 mod returning_hosts;

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixDatagram;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use procfs_core::{FromRead, Locks};
 
 use crate::ClusterDirectory;
@@ -17,8 +17,9 @@ use crate::system::is_exiting;
 const LOCK_RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct HostLock {
-    /// It cannot be deleted and needs no disk space, but only its own network namespace sees it.
-    _socket: UnixDatagram,
+    /// It cannot be deleted and needs no disk space, but only its own network namespace sees it. Absent if
+    /// another user has taken its name. The file and the control port then exclude a second host.
+    _socket: Option<UnixDatagram>,
     /// Covers other network namespaces. Absent if the file could not be created.
     _file: Option<File>,
 }
@@ -28,7 +29,12 @@ impl HostLock {
         directory.wait_for_lock_release(name);
         let describe_conflict =
             || format!("host {name} is already running in {}", directory.path().display());
-        let socket = SocketNames::new(directory, name)?.try_lock_host()?.with_context(describe_conflict)?;
+        let names = SocketNames::new(directory, name)?;
+        let socket = names.try_lock_host()?;
+        if socket.is_none() {
+            ensure!(!names.is_host_locked()?, describe_conflict());
+            tracing::warn!("another user has taken the socket name of the host's lock");
+        }
         let result = create_private_directory(&directory.get_host_path(name))
             .and_then(|()| try_lock_file(&directory.get_host_lock_path(name)))
             .inspect_err(|error| tracing::warn!(error = format!("{error:#}"), "the host has no lock file"));

@@ -11,17 +11,17 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use ramvault_protocol::VolumeId;
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use super::compute_path_hash;
 use crate::Layout;
-use crate::files::{load_json, remove_path, save_json};
+use crate::files::{find_shared_json, remove_path, save_json};
 
 /// Names another directory than `DEFAULT_DIRECTORY`, such as one that several containers share.
 const DIRECTORY_VARIABLE: &str = "RAMVAULT_RESERVATION_DIR";
 const DEFAULT_DIRECTORY: &str = "/var/tmp";
 const FILE_PREFIX: &str = "ramvault-reservation-";
-const MAX_FILE_BYTES: u64 = 8192;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SavedReservation {
@@ -101,29 +101,31 @@ pub(crate) fn describe_reservation_files(paths: &[String]) -> Option<String> {
         .then(|| format!("stopped deployments reserve memory by {}; {advice}", paths.join(", ")))
 }
 
-fn iter_files(directory: &Path) -> impl Iterator<Item = (PathBuf, SavedReservation)> {
+/// Also returns each file's uid.
+fn iter_files(directory: &Path) -> impl Iterator<Item = (PathBuf, (SavedReservation, u32))> {
     let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
-    let entries = entries.filter(|entry| {
-        entry.file_name().as_encoded_bytes().starts_with(FILE_PREFIX.as_bytes())
-            && entry.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_FILE_BYTES)
-    });
-    entries.filter_map(|entry| Some((entry.path(), load_json(&entry.path()).ok()?)))
+    let entries =
+        entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(FILE_PREFIX.as_bytes()));
+    entries.filter_map(|entry| Some((entry.path(), find_shared_json(&entry.path()).ok()??)))
 }
 
 /// Omits each file of another directory than the one that has its `state_path` here. A restored directory has another
 /// inode, and the same volume.
 ///
 /// Deleted deployments can leave thousands of files with one `state_path`, so `load_volume` gets each path once.
+/// It gets none from another user's file, which could name a FIFO or a device. Such a file counts.
 fn iter_current_files(
     directory: &Path,
     mut load_volume: impl FnMut(&Path) -> Option<String>,
 ) -> impl Iterator<Item = (PathBuf, SavedReservation)> {
     let mut volumes = BTreeMap::<PathBuf, _>::new();
-    iter_files(directory).filter(move |(path, saved)| {
-        saved.get_file_name().ok().is_none_or(|name| path.ends_with(name))
+    let files = iter_files(directory).filter(move |(path, (saved, uid))| {
+        ![0, geteuid().as_raw()].contains(uid)
+            || saved.get_file_name().ok().is_none_or(|name| path.ends_with(name))
             || volumes.entry(saved.state_path.clone()).or_insert_with_key(|path| load_volume(path)).as_ref()
                 == Some(&saved.volume)
-    })
+    });
+    files.map(|(path, (saved, _))| (path, saved))
 }
 
 fn load_volume(state_path: &Path) -> Option<String> {
@@ -198,7 +200,7 @@ mod tests {
         assert_eq!(iter_files(root.path()).count(), 4);
 
         save_reservation("cluster/hosts/a", 0, &["a", "b"]);
-        let mut volumes = Vec::from_iter(iter_files(root.path()).map(|(_, saved)| saved.volume));
+        let mut volumes = Vec::from_iter(iter_files(root.path()).map(|(_, (saved, _))| saved.volume));
         volumes.sort();
         assert_eq!(volumes, ["cluster/hosts/b", "other/hosts/c"]);
     }

@@ -25,6 +25,7 @@ use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::process::{Process, kill_processes, wait_for_exits};
 use crate::reservations::Occupant;
+use crate::socket_owners::list_socket_owners;
 use crate::system::is_exiting;
 use crate::{ClusterDirectory, SlotId};
 
@@ -191,15 +192,27 @@ impl SocketNames {
         }
     }
 
+    /// Returns false if the lock is free, or if only an unrelated user has its name.
     pub fn is_host_locked(&self) -> io::Result<bool> {
         match UnixDatagram::unbound()?.connect_addr(&self.get_lock_address()?) {
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => Ok(false),
-            result => result.map(|()| true),
+            result => result.map(|()| !self.is_foreign_name(&self.get_lock_name())),
         }
     }
 
+    /// Returns whether the kernel shows that the owner of `name` is neither this user, the directory's owner nor root.
+    fn is_foreign_name(&self, name: &str) -> bool {
+        let trusted_uids = [Some(geteuid().as_raw()), self.directory_owner, Some(0)];
+        let uids = list_socket_owners(name).unwrap_or_default();
+        !uids.is_empty() && uids.iter().all(|&uid| !trusted_uids.contains(&Some(uid)))
+    }
+
+    fn get_lock_name(&self) -> String {
+        format!("{}host", self.prefix)
+    }
+
     fn get_lock_address(&self) -> io::Result<net::SocketAddr> {
-        net::SocketAddr::from_abstract_name(format!("{}host", self.prefix))
+        net::SocketAddr::from_abstract_name(self.get_lock_name())
     }
 
     /// The random suffix keeps another user from taking the name first.
@@ -257,6 +270,8 @@ impl SocketNames {
         let Some((kind, label)) = self.parse_enclave_name(name) else { return Ok(None) };
         let socket = match connect_socket(name) {
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Ok(None),
+            // A listener with a full backlog gives no credentials.
+            Err(_) if self.is_foreign_name(name) => return Ok(None),
             result => result?,
         };
         let libc::ucred { pid, uid, .. } = get_peer_credentials(&socket)?;

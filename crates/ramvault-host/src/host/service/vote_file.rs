@@ -10,13 +10,12 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::Acceptor;
-use crate::files::{find_json, load_json, save_json, save_json_with_checksum};
+use crate::files::{find_json, find_shared_json, load_json, save_json, save_json_with_checksum};
 
 /// The longest time from a file's last write to its rename, after which a daemon's write fails.
 const MAX_RENAME_DELAY_SECONDS: i64 = 10;
 const MEMORY_DIRECTORY: &str = "/dev/shm";
 const MEMORY_FILE_PREFIX: &str = "ramvault-votes-";
-const MAX_MEMORY_FILE_BYTES: u64 = 8192;
 
 /// Identifies one write of the file. No copy or restore can set `change_time`.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -75,8 +74,8 @@ impl VoteFile {
     fn is_last_write(&self) -> Result<bool> {
         Ok(match find_json::<Stamp>(&self.stamp_path)? {
             Some(stamp) => {
-                let newest = find_json::<MemoryStamp>(&self.get_memory_stamp_path()?)?;
-                stamp == self.read_stamp()? && newest.is_none_or(|newest| newest.stamp == stamp)
+                let newest = find_shared_json::<MemoryStamp>(&self.get_memory_stamp_path()?)?;
+                stamp == self.read_stamp()? && newest.is_none_or(|(newest, _)| newest.stamp == stamp)
             }
             // Release 0.4.0 writes none. A restore keeps the time of the last write, but not that of the last change.
             None => {
@@ -96,11 +95,8 @@ impl VoteFile {
 fn remove_stale_memory_stamps() {
     for entry in std::fs::read_dir(MEMORY_DIRECTORY).into_iter().flatten().flatten() {
         if entry.file_name().as_encoded_bytes().starts_with(MEMORY_FILE_PREFIX.as_bytes())
-            && entry
-                .metadata()
-                .is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_MEMORY_FILE_BYTES)
-            && load_json::<MemoryStamp>(&entry.path())
-                .is_ok_and(|other| matches!(other.path.try_exists(), Ok(false)))
+            && let Ok(Some((other, _))) = find_shared_json::<MemoryStamp>(&entry.path())
+            && matches!(other.path.try_exists(), Ok(false))
         {
             std::fs::remove_file(entry.path()).ok();
         }
@@ -126,6 +122,21 @@ mod tests {
         file.save_acceptor(&Acceptor::default()).unwrap();
         backup.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
         assert!(file.load_acceptor().is_recovering, "a restored file passed as the last one");
+    }
+
+    #[test]
+    fn a_fifo_at_the_path_of_the_memory_stamp_does_not_block_the_load() {
+        let root = tempfile::tempdir().unwrap();
+        let file = VoteFile::new(root.path());
+        file.save_acceptor(&Acceptor::default()).unwrap();
+        let path = file.get_memory_stamp_path().unwrap();
+        fs::remove_file(&path).unwrap();
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RUSR).unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(file.load_acceptor().is_recovering));
+        let result = receiver.recv_timeout(std::time::Duration::from_secs(60));
+        fs::remove_file(&path).unwrap();
+        assert_eq!(result, Ok(true), "the load has blocked, or has trusted the votes");
     }
 
     #[test]
