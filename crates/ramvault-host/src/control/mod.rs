@@ -26,6 +26,7 @@ pub(crate) use keyring::{Claim, HostKeys, HostProof, Keyring};
 use ramvault_channel::{Evidence, Measurement, MinReleaseOrder, ReleaseCertificate};
 use ramvault_protocol::{ArrayId, NodeKey};
 use serde::{Deserialize, Serialize};
+pub(crate) use ticket::TICKET_BYTES;
 
 use crate::layout::LayoutChange;
 use crate::probe::Probe;

@@ -11,7 +11,7 @@ use super::Keyring;
 
 const TIMESTAMP_BYTES: usize = 8;
 /// A timestamp and its signature.
-pub(super) const TICKET_BYTES: usize = TIMESTAMP_BYTES + 64;
+pub(crate) const TICKET_BYTES: usize = TIMESTAMP_BYTES + 64;
 
 pub(super) struct Ticket(pub [u8; TICKET_BYTES]);
 

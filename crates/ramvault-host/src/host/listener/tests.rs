@@ -6,11 +6,12 @@ use std::sync::mpsc;
 use socket2::{Domain, Socket, Type};
 
 use super::*;
-use crate::control::{HostClient, Keyring, Request, accept_request};
+use crate::control::{HostClient, Keyring, Request, TICKET_BYTES, accept_request};
 use crate::system::shut_down_listener;
 use crate::{ClusterDirectory, Deployment, KeyKind, LOCAL_HOST_NAME};
 
 const LIMIT: usize = 64;
+const TICKET_HEADER: [u8; 2] = (TICKET_BYTES as u16).to_be_bytes();
 
 fn create_connection(host_number: u8, is_evictable: bool, ticket_timestamp: Option<u64>) -> Connection {
     let ticket_timestamp = ticket_timestamp.map_or_else(OnceLock::new, OnceLock::from);
@@ -33,10 +34,10 @@ fn eviction_takes_the_busiest_address_first_and_no_authenticated_connection() {
         Vec::from(peers.map(|(number, is_evictable)| create_connection(number, is_evictable, None)));
     let ids = list_thread_ids(&connections);
     for index in [2, 1, 3] {
-        assert!(evict_connection(&mut connections));
+        assert!(evict_connection(&mut connections).is_some());
         assert!(!list_thread_ids(&connections).contains(&ids[index]));
     }
-    assert!(!evict_connection(&mut connections));
+    assert!(evict_connection(&mut connections).is_none());
 }
 
 #[test]
@@ -44,16 +45,25 @@ fn replayed_tickets_displace_no_newer_one_and_leave_half_of_the_connections() {
     let mut connections = vec![create_connection(1, true, Some(1000))];
     let operator_id = list_thread_ids(&connections)[0];
     for timestamp in (0..200).chain([1000; 200]) {
-        assert!(connections.len() < LIMIT || evict_connection(&mut connections));
+        assert!(connections.len() < LIMIT || evict_connection(&mut connections).is_some());
         connections.push(create_connection(1, true, Some(timestamp)));
     }
-    while evict_connection(&mut connections) {}
+    while evict_connection(&mut connections).is_some() {}
     assert_eq!((list_thread_ids(&connections)[0], connections.len()), (operator_id, LIMIT / 2));
+}
+
+/// Connects from 127.0.0.`host_number`, and sends `bytes`.
+fn connect_from(host_number: u8, address: SocketAddr, bytes: &[u8]) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, host_number], 0)).into()).unwrap();
+    socket.connect(&address.into()).unwrap();
+    (&socket).write_all(bytes).unwrap();
+    socket.into()
 }
 
 /// Returns once the listener has accepted `LIMIT` further connections.
 fn flood_listener(address: SocketAddr) {
-    let streams = Vec::from_iter((0..=LIMIT).map(|_| TcpStream::connect(address).unwrap()));
+    let streams = Vec::from_iter((0..=LIMIT).map(|_| connect_from(1, address, &[0])));
     io::copy(&mut &streams[0], &mut io::sink()).ok();
 }
 
@@ -178,9 +188,41 @@ fn a_request_succeeds_beside_slow_connections_below_the_limit() {
     assert_request_succeeds_behind_flood(LIMIT - 1);
 }
 
+#[test]
+fn a_request_succeeds_while_a_flood_saturates_the_accept_loop() {
+    assert_request_succeeds_behind_flood(4 * LIMIT);
+}
+
+/// Queues a connection that opens with a ticket, between two floods that exceed the queue. No connection gets a thread
+/// meanwhile. Returns whether it is then among the first two that get one.
+fn is_ticket_served_beside_flood(flood_host_number: u8, flood_bytes: &[u8]) -> bool {
+    const CAPACITY: usize = 8;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut queue = ConnectionQueue::new(&listener, CAPACITY).unwrap();
+    let create_flood =
+        || Vec::from_iter((0..2 * CAPACITY).map(|_| connect_from(flood_host_number, address, flood_bytes)));
+    let (_earlier, caller, later) =
+        (create_flood(), connect_from(1, address, &TICKET_HEADER), create_flood());
+    // The close of this connection shows that the queue has overflowed after it had the caller's.
+    later[0].set_nonblocking(true).unwrap();
+    while later[0].peek(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+        queue.receive_connections(Duration::from_millis(10)).unwrap();
+    }
+    let mut streams = std::iter::from_fn(|| queue.pop_connection()).take(2);
+    streams.any(|(stream, _)| stream.peer_addr().ok() == caller.local_addr().ok())
+}
+
+#[test]
+fn a_full_queue_keeps_a_ticket_and_serves_it_ahead_of_a_flood() {
+    for (host_number, bytes) in [(1, &[][..]), (1, &[0, 49]), (2, &TICKET_HEADER)] {
+        assert!(is_ticket_served_beside_flood(host_number, bytes), "{bytes:?} from host {host_number}");
+    }
+}
+
 /// Open: `journal/bugs/peers-without-a-key-filled-the-control-port.md`.
 #[test]
 #[should_panic(expected = "the operator is locked out")]
-fn a_request_succeeds_while_a_flood_saturates_the_accept_loop() {
-    assert_request_succeeds_behind_flood(4 * LIMIT);
+fn a_full_queue_keeps_a_ticket_beside_forged_ones_from_its_own_address() {
+    assert!(is_ticket_served_beside_flood(1, &TICKET_HEADER), "the operator is locked out");
 }
