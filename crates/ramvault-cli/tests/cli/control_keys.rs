@@ -468,3 +468,28 @@ fn a_host_with_a_new_key_is_refused_until_the_operator_trusts_it() {
     cluster.wait_until_healthy();
     assert_success(run_command(monitor.path(), &["status"]));
 }
+
+/// Open: `journal/bugs/open-limits-of-host-authentication.md`.
+#[test]
+#[should_panic(expected = "an impostor has joined the volume")]
+fn an_impostor_with_the_platform_key_is_refused_at_the_first_contact() {
+    let mut deployment = TestDeployment::start(&DOMAINS, "");
+    let host = &mut deployment.hosts[0];
+    host.kill_daemon();
+    // The next daemon lacks the key that was generated at the installation.
+    fs::remove_file(host.directory().get_host_key_path("h0")).unwrap();
+    host.start();
+    let output = deployment.run_create(&["--arrays", "1", "--sectors", "64"]);
+    assert!(!output.status.success(), "an impostor has joined the volume");
+}
+
+/// Open: `journal/bugs/open-limits-of-host-authentication.md`.
+#[test]
+#[should_panic(expected = "the leaked key has locked the operator out")]
+fn the_operator_can_rotate_after_a_leaked_key_has() {
+    let deployment = TestDeployment::start(&DOMAINS, "");
+    let copy = copy_directory(deployment.directory.path(), "control.key");
+    assert_success(run_command(copy.path(), &["rotate-key"]));
+    let output = run_command(deployment.directory.path(), &["rotate-key"]);
+    assert!(output.status.success(), "the leaked key has locked the operator out");
+}

@@ -150,6 +150,7 @@ impl HostConnection {
         keyring.verify_host(&hello.signatures, &fields)?;
         ensure!(hello.host_name == host_name, "this address belongs to host {}", hello.host_name);
         keyring.check_host_proof(hello.host_proof, channel.handshake_hash(), host_name)?;
+        keyring.record_exchange();
         Ok(Self { channel, key_generation: hello.key_generation, has_controller: hello.has_controller })
     }
 

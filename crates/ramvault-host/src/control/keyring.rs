@@ -5,6 +5,7 @@ mod host_state;
 mod signed_value;
 
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 pub(crate) use host_keys::{HostKeys, HostProof};
@@ -30,6 +31,8 @@ pub(crate) struct Keyring {
     own_key: Option<ControlKey>,
     known_hosts: Mutex<host_keys::KnownHosts>,
     state: Mutex<State>,
+    /// When a host that this party has dialed last sent its rotations.
+    last_exchange_time: Mutex<Option<Instant>>,
 }
 
 struct State {
@@ -58,6 +61,7 @@ impl Keyring {
             secret_keys: Mutex::new(vec![secret_key]),
             own_key: None,
             known_hosts: Mutex::default(),
+            last_exchange_time: Mutex::default(),
             state: Mutex::new(State { chain: file.get_key_chain(), host: None }),
         }))
     }
@@ -105,6 +109,14 @@ impl Keyring {
         if let Some(host) = host {
             host.record_chain(chain, is_changed);
         }
+    }
+
+    pub(super) fn record_exchange(&self) {
+        *self.last_exchange_time.lock() = Some(Instant::now());
+    }
+
+    pub fn has_exchanged_keys_within(&self, duration: Duration) -> bool {
+        self.last_exchange_time.lock().is_some_and(|time| time.elapsed() < duration)
     }
 
     /// Returns each valid key with its access, highest first.

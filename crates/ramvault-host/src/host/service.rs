@@ -7,6 +7,7 @@ mod erased_volumes;
 mod healing;
 mod health;
 mod join_leases;
+mod key_refresh;
 mod layout_query;
 mod maintenance;
 mod replaced_members;
@@ -238,6 +239,9 @@ impl Service {
         ) || request.is_rotation();
         let is_discovery =
             volume_id.is_none() && (matches!(request, Request::GetLayout { .. }) || request.is_rotation());
+        if !is_query || request.is_rotation() {
+            self.refresh_keys(&request);
+        }
         let _guard = (!is_query).then(|| self.change_lock.lock());
         caller.check_access(&self.keyring, &request)?;
         let layout = self.get_layout();

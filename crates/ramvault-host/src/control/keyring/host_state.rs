@@ -106,6 +106,7 @@ impl Keyring {
                 })
                 .ok(),
             known_hosts: Mutex::default(),
+            last_exchange_time: Mutex::default(),
             state: Mutex::new(State { chain, host: Some(host) }),
         }))
     }

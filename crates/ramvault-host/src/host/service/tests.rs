@@ -45,6 +45,49 @@ fn a_request_that_waits_for_the_lock_during_the_rotation_of_its_key_is_refused()
 }
 
 #[test]
+fn a_host_that_was_cut_off_asks_a_peer_before_it_obeys_a_key() {
+    let [listener, peer_listener] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let root = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory::new(root.path());
+    KeyKind::ALL.iter().for_each(|&kind| assert!(directory.generate_key(kind).unwrap()));
+    let keyring = Keyring::load_for_operator(&directory).unwrap();
+    let peer_keyring = Keyring::load_for_host(&directory, "peer").unwrap();
+    let control_key = PublicKey::from_secret(&ControlKey::generate());
+    let key_set = KeySet { generation: 1, control_key, ..keyring.get_current_keys() };
+    peer_keyring.append_key_sets(&[key_set.sign_with(&keyring.select_key(Access::Change).unwrap())]);
+
+    let mut service = create_service(directory, listener.local_addr().unwrap());
+    let address = peer_listener.local_addr().unwrap().to_string();
+    service.deployment.hosts.push(HostConfig { name: "peer".to_owned(), address, ..service.config.clone() });
+    let [layout, ..] = crate::layout::create_volume_generations();
+    *service.layout.lock() = Some(Arc::new(layout));
+    std::thread::spawn(move || {
+        for stream in peer_listener.incoming().flatten() {
+            drop(accept_request(stream.into(), "peer", &peer_keyring, &|| true));
+        }
+    });
+
+    let client = HostClient { host: service.config.clone(), keyring, volume_id: None };
+    std::thread::spawn(move || client.send_request::<()>(Request::EraseVolume));
+    let stream = listener.accept().unwrap().0.into();
+    let (_channel, caller, _) = accept_request(stream, LOCAL_HOST_NAME, &service.keyring, &|| true).unwrap();
+    // A starved peer can miss the timeout. A request for another volume has no effect.
+    let is_refused = (0..30).any(|_| {
+        let envelope = Envelope {
+            host_name: LOCAL_HOST_NAME.to_owned(),
+            volume_id: None,
+            supports_volumes: true,
+            supports_retired_hosts: true,
+            request: Request::EraseVolume,
+        };
+        let error = service.handle_request(&caller, envelope, None, &mut None).unwrap_err();
+        error.to_string().contains("retired during the request")
+    });
+    service.supervisor.shut_down();
+    assert!(is_refused, "the host has accepted a retired key");
+}
+
+#[test]
 fn a_controller_refuses_the_session_of_an_unknown_host() {
     let (root, address) = (tempfile::tempdir().unwrap(), "127.0.0.1:1".parse().unwrap());
     let directory = ClusterDirectory::new(root.path());
