@@ -8,20 +8,12 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::control::{MemoryLock, RequestError};
 use ramvault_memory::read_available_bytes;
+pub(crate) use ramvault_memory::wipe_stack;
 
 /// The limit on all tables of an enclave: 32 GiB, about 76 million cells of the standard geometry.
 pub const MAX_TABLE_BYTES: u64 = 32 << 30;
 /// What the lock limit must allow beyond the table and the spares, for send queues and other buffers.
 pub(crate) const HEAP_ALLOWANCE_BYTES: u64 = 256 << 20;
-
-/// About twice the depth at which an iteration leaves fragments of shards.
-const STACK_WIPE_BYTES: usize = 64 * 1024;
-
-/// Wipes the frames of the calls that have returned.
-#[inline(always)]
-pub(crate) fn wipe_stack() {
-    zeroize::zeroize_stack::<STACK_WIPE_BYTES>();
-}
 
 /// Also lowers the hard `RLIMIT_CORE`, which a signer keeps for its child processes.
 pub fn disable_core_dumps() -> io::Result<()> {

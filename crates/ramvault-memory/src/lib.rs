@@ -1,11 +1,14 @@
-//! Keeps a process's memory out of core files and swap, and tells how much more it may use.
+//! Keeps a process's memory out of core files and swap, wipes stacks, and tells how much more it may use.
 //!
-//! Each call covers the whole process, because secrets also reach stacks and callers' buffers
+//! Each setting covers the whole process, because secrets also reach stacks and callers' buffers
 //! (`journal/signer-memory.md`).
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod available_memory;
+#[allow(unsafe_code)]
+mod registers;
+mod stack;
 
 use std::io;
 
@@ -14,6 +17,7 @@ use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 
 pub use available_memory::{CgroupCharge, read_available_bytes, read_uncharged_bytes};
+pub use stack::{StackWiper, wipe_stack};
 
 /// Excludes this process from core dumps. It also denies `ptrace` and `/proc/PID/mem` to processes
 /// without `CAP_SYS_PTRACE`.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token, Waker};
 use ramvault_channel::LocalNode;
+use ramvault_memory::StackWiper;
 use ramvault_protocol::{ArrayCommand, Timestamp};
 use ramvault_transport::Transport;
 
@@ -24,6 +25,7 @@ pub(super) struct ArrayGroup {
     pub wake: WakeFunction,
     poll: Poll,
     readiness: Events,
+    stack_wiper: StackWiper,
 }
 
 impl ArrayGroup {
@@ -36,6 +38,7 @@ impl ArrayGroup {
             wake: Arc::new(move || waker.wake().expect("an open eventfd accepts a write")),
             poll,
             readiness: Events::with_capacity(MAX_READINESS_EVENTS),
+            stack_wiper: StackWiper::default(),
         })
     }
 
@@ -50,6 +53,7 @@ impl ArrayGroup {
         let deadline = deadlines.fold(deadline, Timestamp::min);
         let delay = deadline.saturating_sub(clock_origin.elapsed());
         let timeout = if !delay.is_zero() && mailbox.prepare_sleep() { delay } else { Duration::ZERO };
+        self.stack_wiper.wipe_if_due(!timeout.is_zero());
         match self.poll.poll(&mut self.readiness, Some(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => panic!("epoll_wait failed: {error}"),
             _ => mailbox.finish_sleep(),

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
+use ramvault_memory::{StackWiper, wipe_stack};
 use ramvault_protocol::{ArrayEvent, EncodeJob, EncodedEntry, LabelJob};
 use ramvault_transport::SendJob;
 
@@ -108,6 +109,7 @@ impl SenderPool {
         move || {
             while let Ok(Signal::Wake) = queue.signals.1.recv() {
                 queue.run_jobs(&finish_job);
+                wipe_stack();
             }
             std::iter::from_fn(|| queue.take_job()).for_each(|job| finish_job(job.run()));
         }
@@ -168,9 +170,11 @@ impl JobQueue {
     }
 
     /// Returns when this thread should sleep. It is counted in `available_count` only until then.
+    #[inline(never)]
     fn run_jobs(&self, finish_job: &impl Fn(FinishedJob)) {
         let polling_duration = if self.polling_count == 0 { Duration::ZERO } else { POLLING_DURATION };
         let (mut job_time, mut large_job_time) = (Instant::now(), Instant::now());
+        let mut stack_wiper = StackWiper::default();
         loop {
             let job = self.take_job();
             let is_idle = job.is_none();
@@ -188,7 +192,10 @@ impl JobQueue {
                     large_job_time = job_time;
                     continue;
                 }
-                None => mailbox::yield_cpu(),
+                None => {
+                    stack_wiper.wipe_if_due(false);
+                    mailbox::yield_cpu();
+                }
             }
             let now = Instant::now();
             let has_timed_out = is_idle && now >= job_time + polling_duration;
@@ -235,6 +242,22 @@ mod tests {
             drop(pool);
             threads.into_iter().for_each(|thread| thread.join().unwrap());
             assert_eq!(results.try_iter().count(), 100);
+        }
+    }
+
+    #[test]
+    fn a_sleeping_thread_has_wiped_the_frames_of_its_jobs() {
+        let (mut pool, (sender, addresses)) = (SenderPool::new(0), mpsc::channel());
+        thread::spawn(pool.add_thread(|_| ()));
+        pool.submit_job(Job::Wake(Arc::new(move || {
+            sender.send(std::hint::black_box(&mut [0xa5_u8; 16 << 10]).as_ptr() as u64).unwrap();
+        })));
+        let (address, start) = (addresses.recv().unwrap(), Instant::now());
+        let (memory, mut bytes) = (std::fs::File::open("/proc/self/mem").unwrap(), [0xa5; 32]);
+        while bytes == [0xa5; 32] {
+            assert!(start.elapsed() < TIMEOUT, "the stack still has the job's frame");
+            thread::sleep(Duration::from_millis(1));
+            std::os::unix::fs::FileExt::read_exact_at(&memory, &mut bytes, address).unwrap();
         }
     }
 
