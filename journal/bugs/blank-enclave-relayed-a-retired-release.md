@@ -15,3 +15,5 @@ No check of a record closes that: a blank enclave's only trusted input is the ge
 
 **Why no signer can refuse it.** The test's record is what an honest array of release 1 decides after 13 restarts and an attach. A signer has the same credential and gets the same message in both cases, and must serve the honest one.
 Waiting for a quorum does not help, because one exploit runs in any number of enclaves. The attack needs an attested key that signs what the code would not. A host that drops, delays, replays and restarts has none.
+
+**Why a minimum release in the credential does not suffice.** It would make a signer refuse the test's record. But a blank enclave of release N must accept a record that members of N-1 have decided, or no upgrade could finish, and certificates never expire. So the host replays each upgrade on its fork, until 13 honest enclaves of the current release hold it. A signer cannot tell those from the real ones. Only a new genesis excludes the fork, and that is `migrate`.

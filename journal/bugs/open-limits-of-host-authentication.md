@@ -18,3 +18,17 @@ Each needs a secret key. A host that only drops, delays, replays and reorders me
   Giving up the second, by a majority's confirmation before each change, would close the gap, and was not built: after the loss of most machines, no command could erase or reuse the rest. An expiry of keys would need a trusted clock, and still leaves its lifetime.
   What remains is that the operator knows each such host, which had [two gaps](rotation-named-too-few-hosts.md).
 - **The shared key.** The operator's only secret is one that every host has, so any host can produce whatever the operator can. No check can tell their values apart. A new secret is the only remedy, and that is `rotate-key`.
+
+## A host that is no longer cut off
+
+The argument on a missed rotation covers only a host that reaches no peer. One whose link had returned still obeyed the old key until its next synchronization, up to 5 s later, so whoever polled it with that key won the race.
+
+A host with a volume now asks up to 8 peers before a request that changes its enclaves or keys, unless it has dialed one within 8 s. A daemon already asked up to 32 at its start, which is how a reinstalled one with an old `control.pub` catches up.
+Cost: such a request waits up to 1 s on a host whose peers are silent. The test is `a_host_that_was_cut_off_asks_a_peer_before_it_obeys_a_key`. Peers that missed the rotation too cannot help.
+
+## The first contact, and a leaked key
+
+| limit | why no design closes it | expected to fail |
+|---|---|---|
+| A host's key is trusted at the first contact | Until then, the host has nothing that the operator knows and another holder of the platform key lacks. Only a comparison outside the network, with the key in its log, tells them apart | `an_impostor_with_the_platform_key_is_refused_at_the_first_contact` |
+| A leaked control key can rotate first | Both holders can send the same bytes. A second key with more rights would have the same problem. Access to the hosts decides, as for a lost key | `the_operator_can_rotate_after_a_leaked_key_has` |

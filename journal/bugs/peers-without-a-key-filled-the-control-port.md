@@ -8,7 +8,7 @@ The listener closed every connection beyond 64, whoever held those. A partial wr
 
 ## Fix
 
-At the limit, a new connection replaces the oldest unauthenticated one of the address that has the most. The listener joins that thread first, so the threads stay bounded. Each write uses the time that remains.
+At the limit, a new connection replaces the oldest unauthenticated one of the address that has the most. At most 8 such threads may still be exiting. Each write uses the time that remains.
 
 The replies before authentication do not amplify: a connection gets one handshake message, one hello of at most 256 KiB and one refusal.
 
@@ -32,13 +32,31 @@ No design helps against a peer that saturates the link or the accept queue, or t
 
 `a_handshake_outlasts_a_flood_from_its_own_address` asserted that the oldest of 64 identical connections survives, which no rule can ensure. It now floods a real listener in each round trip of every connection of a real caller, and requires that the request runs exactly once.
 
-## Open: a saturated accept loop
+## A saturated accept loop
 
-Connections that arrive faster than the daemon accepts them fill the kernel's queue, which then drops new ones from every caller. A ticket cannot help, because the daemon reads it only after the accept.
+**Cause.** The loop started one thread and joined another for each connection. A faster flood filled the kernel's queue, which then dropped connections from every caller.
 
-| option | why it was not taken |
-|---|---|
-| A longer queue, or a faster loop | It only raises the rate that a flood needs, and a longer queue delays every request |
-| A limit per address | The daemon learns the address after the accept, and the flood can share the caller's |
+**Fix.** The loop waits for no thread. It accepts up to 64 connections for each thread that it starts, into a queue of at most 2,048. Their class is the address and the length of the first frame, which tells a ticket. The classes take turns, and a full queue drops the oldest connection of the largest. A connection that has sent nothing gets no thread.
 
-Neither was built or measured. `a_request_succeeds_while_a_flood_saturates_the_accept_loop` is expected to fail. To be deterministic, it blocks the threads of the flood's connections instead of outpacing them.
+The table has the runs of `status` that succeeded in 9 s, beside one flooding process on loopback. The daemon had 2 CPUs of a busy machine. Each figure is one run, of a release build before and a development build after.
+
+| the flood's address and first frame | before, at 27,000 to 42,000 connections/s | after, at 22,000 to 24,000 |
+|---|---|---|
+| another, none | 1 of 5 | 32 of 32 |
+| another, an opening | 2 of 6 | 35 of 35 |
+| another, a forged ticket | 0 of 5 | 36 of 36 |
+| the caller's, none | 3 of 6 | 33 of 33 |
+| the caller's, an opening | 1 of 5 | 30 of 30 |
+| the caller's, a forged ticket | 0 of 5 | 36 of 36 |
+| the caller's, both, from two processes | not run | 2 of 6, at 48,000 |
+
+The flood ran at its full speed in both. It is slower afterwards, presumably because its connections now complete.
+
+**Cost.** A flood holds up to 1/16 of the daemon's descriptors. A connection has 5 s for its first bytes, and then 5 s for the handshake. One that sends nothing no longer counts as refused.
+
+**Tests.** `a_request_succeeds_while_a_flood_saturates_the_accept_loop` passes unchanged. `a_full_queue_keeps_a_ticket_and_serves_it_ahead_of_a_flood` is new. The flood of `a_handshake_outlasts_a_flood_from_its_own_address` now sends a byte, because a silent one evicts nobody.
+
+## Open: forged tickets that share the caller's class
+
+A host has only public keys, so telling a ticket from a forgery costs it a signature check, and the forger nothing. Above the rate of those checks, it must drop tickets unread. That affects a caller if the flood has its address, or more addresses than the queue has entries. A secret that hosts and operators share would make the check cheap, but needs a new control protocol, and only raises the rate.
+`a_full_queue_keeps_a_ticket_beside_forged_ones_from_its_own_address` is expected to fail.
