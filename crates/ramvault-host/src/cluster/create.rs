@@ -16,7 +16,8 @@ use ramvault_protocol::{CellLayout, Genesis, MemberConfig, MemoryPlan};
 
 use super::compatibility::{SHARING_FEATURE, check_host_releases};
 use super::{
-    Cluster, HostSet, MEMBER_OVERHEAD_BYTES, POLL_INTERVAL, Progress, create_candidate, save_layout,
+    Cluster, CrashLoopMonitor, HostSet, MEMBER_OVERHEAD_BYTES, POLL_INTERVAL, Progress, create_candidate,
+    save_layout,
 };
 use crate::affinity::CpuPlan;
 use crate::control::{HostClient, HostReport, InitialMember, InitialMemberEnclave, Request};
@@ -29,7 +30,7 @@ use crate::placement::{
 use crate::reservations::describe_reservation_files;
 use crate::{
     ArrayLayout, ArrayRole, Build, ClusterDirectory, HostConfig, HostStatus, KeyKind, Layout, MemberLayout,
-    SlotStatus, StandbyPolicy,
+    SlotId, SlotStatus, StandbyPolicy,
 };
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
@@ -253,23 +254,37 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// The genesis has no domains, so the members add them by a seal. Until then the arrays enforce no limit.
+    /// Waits until each member has been seen as a voter whose record has its domain. The genesis has no domains, so the
+    /// members add them by a seal. Busy hosts answer for only some of their members at a time.
     pub(super) fn wait_for_new_arrays(&self, arrays: Range<usize>, progress: Progress) -> Result<()> {
-        self.wait_for_voters(HEALTH_TIMEOUT, progress, |id| arrays.contains(&id.array))?;
-        let start = Instant::now();
-        let is_pending = |member: &&SlotStatus| {
-            arrays.contains(&member.array) && (member.report.has_domain_update || !member.has_answered())
+        let ids = Vec::from_iter(
+            self.get_layout().iter_members().map(|(id, _)| id).filter(|id| arrays.contains(&id.array)),
+        );
+        let (member_count, mut pending_ids) = (ids.len(), ids);
+        let (start, mut crash_loops) = (Instant::now(), CrashLoopMonitor::default());
+        let is_ready = |member: &SlotStatus| {
+            member.is_voter()
+                && (self.deployment().local || (member.has_answered() && !member.report.has_domain_update))
         };
-        while !self.deployment().local
-            && let Some(id) = self.get_status().iter_members().find(is_pending).map(SlotStatus::get_id)
-        {
+        loop {
+            let (request_time, status) = (Instant::now(), self.get_status());
+            // Another command may have erased the volume.
+            let find_member = |id: &SlotId| status.arrays.get(id.array)?.members.get(usize::from(id.slot));
+            pending_ids.retain(|id| find_member(id).is_some_and(|member| !is_ready(member)));
+            let ready_count = member_count - pending_ids.len();
+            progress("waiting for voters", ready_count as u64, member_count as u64);
+            if pending_ids.is_empty() {
+                return Ok(());
+            }
+            crash_loops.check_members(pending_ids.iter().filter_map(find_member))?;
             ensure!(
                 start.elapsed() < HEALTH_TIMEOUT,
-                "no record has the failure domain of {id} after {HEALTH_TIMEOUT:?}"
+                "only {ready_count} of {member_count} members are voters with a failure domain after {HEALTH_TIMEOUT:?}; \
+                 see `ramvault status`"
             );
-            std::thread::sleep(POLL_INTERVAL);
+            // Hosts finish the reports that were late, so an immediate request would find them still busy.
+            std::thread::sleep(POLL_INTERVAL.max(request_time.elapsed() / 2));
         }
-        Ok(())
     }
 }
 
