@@ -60,13 +60,48 @@ With three losses in a row at every eighth part, the simulator's commit waited 4
 | None if it was repeated. Few parts then have one, so the window never grows | 1,115 | 3,073 |
 | **The time to the last reply that needed no repeat** | 475 | 824 |
 
-Without losses that commit takes 153 ms, of which 138 pass before the first part is stored. That delay was not traced.
+Without losses that commit takes 153 ms, of which 138 pass before the first part is stored. In a trace, the laggards heard nothing for 97 ms of those, because the test drops their messages and reports no reconnect. They then waited 20 ms for the writer, and 20 ms for dead sources.
 
 ## Costs
 
 - About 30 MB per enclave during a catch-up, and 80 MB if all 12 peers send the largest replies. The heap's allowance covers that.
 - Replies share the link of a seal's messages, which can wait for the window's queue.
 - A reordered reply causes a needless repeat.
+
+## A failed attempt: the writer as the source
+
+A laggard still fetches eight times the bytes that it missed. The signer has every line in memory, so it could send each shard once.
+
+The attempt kept the newest write of each line that a member lacked, beyond the writer's tail. Once a commit had waited for a retry timeout, the writer sent those writes to as many laggards as the quorum needed, in a new message of protocol version 7.
+It filled the gap from the top under a flow window, while the member's catch-up continued from the bottom. About 200,000 seeds kept every invariant.
+
+In the simulator, with a gap of 128 replies and three laggards:
+
+| round trip, ms | losses | dead members | commit before, ms | with the writer, ms | shards before | with the writer |
+|--:|--:|--:|--:|--:|--:|--:|
+| 2 | 0 | 1 | 38 | 24 | 2,688 | 149 |
+| 20 | 0 | 1 | 200 | 140 | 2,889 | 1,373 |
+| 2 | 12% | 3 | 414, median of 9 | 74 | 2,733 | 1,460 |
+
+**Real processes showed no gain.** The tester's schedule ran with a round trip of 10 ms on 3 CPUs, of a VM whose load average was 100 to 170. Runs with and without the change alternated.
+
+| updates/s, pause | variant | slowest call without, s | with it, s |
+|---|---|---|---|
+| 4,000, 10 s | as above | 1.4, 1.4, 1.4, 3.1 | 1.8, 1.0, 3.1, 2.7 |
+| 2,000, 15 s | as above | 1.3, 1.6 | 2.3, 1.6 |
+| 2,000, 15 s | a member pauses its catch-up while parts arrive | 0.5, 0.5 | 1.9, 1.7 |
+| 2,000, 15 s | the same, with a window of at least 16 parts | | 2.9, 1.5 |
+
+In the runs with counters, the writer supplied at most 3,700 of a member's 18,500 writes. The cause was not traced. The other laggards' replies still fill the CPUs, and the writer sends nothing to a member whose acknowledgments are 0.5 s late.
+A released message is permanent, so the change was dropped. Measure it on idle or separate machines before another attempt.
+
+| other option | why it was not built |
+|---|---|
+| A longer tail | It resends every overwrite of a hot sector, and keeps those bodies in memory |
+| One decoder for all laggards | It moves 9 shards instead of 24 for three laggards, and 7 instead of 8 for one |
+| A commit counts members that have a gap | A promise reports only a contiguous position, so a seal could roll that commit back |
+
+`a_commit_after_a_pause_and_a_crash_waits_for_little_more_than_the_missed_shards` is expected to fail.
 
 ## Not changed
 

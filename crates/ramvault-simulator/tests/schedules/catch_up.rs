@@ -202,3 +202,24 @@ fn random_losses_do_not_shrink_the_window_of_a_catch_up() {
         "a commit waited {mean_time:?} of virtual time on average"
     );
 }
+
+/// Open bug: journal/catch-up-pipeline.md.
+#[test]
+#[should_panic(expected = "shards for a gap of")]
+fn a_commit_after_a_pause_and_a_crash_waits_for_little_more_than_the_missed_shards() {
+    let (mut script, isolation) = create_gap(1);
+    let (writer, victim, laggard) = (script.writer, script.initial_members[0], script.initial_members[12]);
+    let replies = script.copy_messages(move |envelope| envelope.to == laggard);
+    script.remove_rule(isolation);
+    script.kill(victim);
+    script.write(writer, SECTOR, V3);
+    let count_shards = |envelope: &Envelope| match &envelope.message.body {
+        Body::CatchUpReply { shards, .. } => shards.len(),
+        _ => 0,
+    };
+    let shard_count: usize = script.remove_rule(replies).iter().map(count_shards).sum();
+    assert!(
+        shard_count <= 2 * ENTRY_COUNT as usize,
+        "a member fetched {shard_count} shards for a gap of {ENTRY_COUNT}"
+    );
+}
