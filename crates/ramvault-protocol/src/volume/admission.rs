@@ -202,8 +202,10 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn open_operation(&mut self, targets: SmallVec<[Target; 1]>, step: Step) -> OperationId {
-        let deadline = self.now.saturating_add(self.config.operation_timeout);
-        self.expiry_deadline.get_or_insert(deadline);
+        let deadline = self
+            .now
+            .saturating_add(self.config.operation_timeout.saturating_sub(self.delay_meter.input_delay));
+        self.expiry_deadline = Some(self.expiry_deadline.map_or(deadline, |time| time.min(deadline)));
         let write_count =
             if matches!(step, Step::Read | Step::CheckErasedVersion(_)) { 0 } else { targets.len() };
         let needs_locks =

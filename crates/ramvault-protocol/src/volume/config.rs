@@ -29,7 +29,7 @@ pub struct VolumeConfig {
     pub attach_timeout: Duration,
     /// If false, the attach waits while a signer is connected, and so times out.
     pub may_fence_signer: bool,
-    /// How long an operation may stay open. It fails at most 1/16 of this later.
+    /// How long an operation may take, including the delay of `VolumeState::record_input_delay`.
     pub operation_timeout: Duration,
     /// More operations are refused as overloaded. A batch counts as [`compute_call_weight`](super::compute_call_weight).
     pub max_open_operations: usize,

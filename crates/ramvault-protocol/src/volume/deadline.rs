@@ -21,7 +21,7 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// Tells the volume how long a call has waited for its thread.
+    /// Tells the volume how long the next call has waited for its thread, which counts toward `operation_timeout`.
     pub fn record_input_delay(&mut self, delay: Duration) {
         self.delay_meter.input_delay = delay;
     }

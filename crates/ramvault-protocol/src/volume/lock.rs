@@ -3,6 +3,7 @@
 
 use std::mem;
 
+use super::scheduler::is_later_generation;
 use super::sectors::EntryKey;
 use super::{OperationId, VolumeError, VolumeState, VolumeStatus};
 
@@ -72,8 +73,14 @@ impl<C> VolumeState<C> {
             if let Some(successor) = entry.lock_owner {
                 self.scheduler.wake(successor);
             }
-        } else if let Some(position) = entry.lock_waiters.iter().position(|&waiter| waiter == id) {
-            entry.lock_waiters.remove(position);
+        } else {
+            // The queue is in the order of admission.
+            let index = entry
+                .lock_waiters
+                .partition_point(|waiter| is_later_generation(id.generation, waiter.generation));
+            if entry.lock_waiters.get(index) == Some(&id) {
+                entry.lock_waiters.remove(index);
+            }
         }
     }
 }

@@ -81,6 +81,7 @@ pub(super) struct OpenOperation<C> {
     pub is_direct: bool,
     /// The sectors that it may write.
     pub write_count: usize,
+    is_in_deadlines: bool,
     generation: u32,
     blocker_count: u32,
 }
@@ -89,7 +90,7 @@ pub(super) struct Scheduler<C> {
     operations: Pool<OpenOperation<C>>,
     open_weight: usize,
     runnable: VecDeque<OperationId>,
-    /// The deadlines that callers chose, of open operations only.
+    /// The deadlines that callers chose, and those that precede the next scan, of open operations only.
     deadlines: BTreeSet<(Timestamp, OperationId)>,
     /// Whether wait lists may still name an expired operation.
     pub has_expired_waiters: bool,
@@ -145,6 +146,7 @@ impl<C> Scheduler<C> {
             is_sent: false,
             is_direct: false,
             write_count: 0,
+            is_in_deadlines: false,
             generation: self.generation,
             blocker_count: 0,
         });
@@ -155,7 +157,7 @@ impl<C> Scheduler<C> {
     pub fn remove(&mut self, id: OperationId) -> OpenOperation<C> {
         let operation = self.operations.remove(id.key);
         self.open_weight -= operation.weight;
-        if operation.timeout.is_some() {
+        if operation.is_in_deadlines {
             self.deadlines.remove(&(operation.deadline, id));
         }
         operation
@@ -163,8 +165,13 @@ impl<C> Scheduler<C> {
 
     pub fn set_deadline(&mut self, id: OperationId, deadline: Timestamp, timeout: Duration) {
         self.deadlines.remove(&(self[id].deadline, id));
-        self.deadlines.insert((deadline, id));
         (self[id].deadline, self[id].timeout) = (deadline, Some(timeout));
+        self.queue_deadline(id);
+    }
+
+    pub fn queue_deadline(&mut self, id: OperationId) {
+        self.deadlines.insert((self[id].deadline, id));
+        self[id].is_in_deadlines = true;
     }
 
     pub fn get_first_deadline(&self) -> Option<(Timestamp, OperationId)> {

@@ -9,8 +9,8 @@ use super::{
 use crate::Timestamp;
 use crate::backoff::{find_earliest, is_due};
 
-/// Expiry scans all open operations, at most this often per `operation_timeout`. The hot path
-/// then maintains no timer queue.
+/// Expiry scans all open operations, at most this often per `operation_timeout`, and queues the deadlines that precede
+/// the next scan. The hot path then maintains no timer queue.
 const SCANS_PER_TIMEOUT: u32 = 16;
 
 impl<C> VolumeState<C> {
@@ -88,6 +88,10 @@ impl<C> VolumeState<C> {
             self.remove_closed_waiters();
         }
         let next_scan = self.now.saturating_add(self.config.operation_timeout / SCANS_PER_TIMEOUT);
+        let due_operations = self.scheduler.iter().filter(|(_, operation)| operation.deadline < next_scan);
+        for id in Vec::from_iter(due_operations.map(|(id, _)| id)) {
+            self.scheduler.queue_deadline(id);
+        }
         let earliest_deadline = self.scheduler.iter().map(|(_, operation)| operation.deadline).min();
         // A caller's deadline may be far away, and later operations rely on this scan.
         let last_scan = self.now.saturating_add(self.config.operation_timeout);

@@ -144,6 +144,26 @@ fn an_operation_fails_exactly_at_its_deadline() {
 }
 
 #[test]
+fn the_default_timeout_is_exact_and_includes_the_wait_for_the_volume_thread() {
+    let mut simulation = create_simulation(WriteRouting::Automatic);
+    let signer = simulation.attach_signer();
+    let mut reads = Vec::new();
+    for (sector, delay_ms) in [(0, 0), (1, 3_600), (2, 0), (3, 0)] {
+        let delay = Duration::from_millis(delay_ms);
+        simulation.signers[signer].state.record_input_delay(delay);
+        reads.push((simulation.now + 5 * SECOND - delay, simulation.read(signer, sector)));
+        simulation.advance_time(signer, SECOND / 10);
+    }
+    reads.sort();
+    for (deadline, read) in reads {
+        simulation.advance_time(signer, deadline - simulation.now - Duration::from_nanos(1));
+        assert_eq!(simulation.get_result(read), None);
+        simulation.advance_time(signer, Duration::from_nanos(1));
+        assert!(simulation.get_result(read).is_some(), "a read is open at its deadline {deadline:?}");
+    }
+}
+
+#[test]
 fn a_distant_deadline_delays_no_other_timeout() {
     let mut simulation = create_simulation(WriteRouting::Automatic);
     let signer = simulation.attach_signer();

@@ -3,6 +3,7 @@
 mod labels;
 mod lost_bodies;
 mod only_copy;
+mod outages;
 mod takeover;
 
 use std::collections::BTreeSet;

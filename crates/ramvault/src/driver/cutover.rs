@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_channel::oneshot;
 use ramvault_protocol::volume::{Operation, VolumeStatus};
@@ -130,6 +131,7 @@ impl Owner {
         match input {
             _ if self.is_closing() => input.refuse(Error::Closed),
             MigrationInput::Operation(operation, sender) => {
+                self.volume.record_input_delay(Duration::ZERO);
                 self.volume.submit(now, operation, Request::Migration(sender));
                 self.release_held_inputs(now);
             }
