@@ -143,6 +143,6 @@ The cases are in virtual time: 4,000 writes/s to four homes meet a shared link t
 | One window for all arrays, of the commits of 250 ms, oldest write first | 223 to 433 unknown outcomes, because the oldest waiter is always about to time out |
 | **That, and a waiter with under 750 ms left is refused** | None, and the link stays full |
 
-The window applies only to an array whose last commit took over 100 ms, so it costs a healthy volume two comparisons per write.
+The window applies only to an array whose last commit queued for over 100 ms, so it costs a healthy volume two comparisons per write.
 
 Three wrong guesses made the admission oscillate afterwards. The next owner of a sector's lock passed older waiters. The peak rate outlived its stall, so it is now forgotten at a queue of 3 s. In such a queue calls time out, so their latency understates it, and only the rate counts.

@@ -20,3 +20,8 @@ The first replaces a test of the same name over model arrays, which pass no mess
 Such a takeover waits until the owner has found the home unavailable, which takes some seconds. It needs protocol version 5 in both signers and a member.
 An owner that hangs with open sessions sends no report. The standby cannot tell that from a delayed report of a healthy owner, so it still refuses until that process is stopped.
 `a_silent_home_does_not_block_the_successor_of_a_hung_signer` is expected to fail.
+
+## Why it stays
+
+A read quorum of the cache array could attest that the owner answers none of them, which would rule out a delayed report. But a home that answers nobody may have had its fourth loss, and the hung signer may then have the only copy of its sectors.
+Even a live owner holds back an attach that cannot use such a home. Silence cannot prove that it has no copy, so only the operator may end it.

@@ -173,6 +173,7 @@ impl Options {
             attach_timeout: self.attach_timeout,
             operation_timeout: self.operation_timeout,
             max_open_operations: self.max_open_operations,
+            max_open_writes: self.max_open_operations.max(defaults.max_open_writes),
             read_cache_sectors: self.read_cache_sectors.max(scaled_cache_sectors as usize),
             write_routing: self.write_routing,
             max_snapshot_sectors: self.max_snapshot_sectors,

@@ -8,7 +8,7 @@ use super::only_copy::EvictedEntries;
 use super::recovery::Recovery;
 use super::sectors::{EntryKey, WritePosition};
 use super::write_back_queue::WriteBackQueue;
-use super::write_window::WindowWaiters;
+use super::write_window::{CommitRoundTrip, WindowWaiters};
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
 pub(super) use crate::array_interface::ArrayWrites;
 use crate::{ArrayCommand, ArrayProbe, Cap, Lifecycle, MemberStates, Timestamp, Unavailability};
@@ -44,6 +44,7 @@ struct OpenWrite {
 /// The oldest write of a commit.
 #[derive(Default)]
 pub(super) struct CommitSample {
+    pub time: Timestamp,
     pub latency: Duration,
     /// The open writes when it was sent.
     open_count: u32,
@@ -71,6 +72,7 @@ pub(super) struct ArrayState {
     /// Writes that wait, unsent, for the end of a pause at the spare limit.
     pub paused_writes: Vec<OperationId>,
     pub window_waiters: WindowWaiters,
+    pub round_trip: CommitRoundTrip,
     /// This array's part of `WriteWindow::open_count`.
     pub open_caller_write_count: usize,
     pub recovery: Recovery,
@@ -115,7 +117,7 @@ impl ArrayState {
     /// open write must show that delay, so a stall in progress is no queue. Neither is one that has ended.
     pub fn estimate_queue_delay(&self, now: Timestamp, min_latency: Duration) -> Duration {
         let Some(oldest) = self.open_writes.front() else { return Duration::ZERO };
-        let CommitSample { latency, open_count } = self.last_commit;
+        let CommitSample { latency, open_count, .. } = self.last_commit;
         let delay = latency.min(now - oldest.send_time).saturating_sub(min_latency);
         // Beyond twice the sample's queue, it would extrapolate a stall.
         (delay / open_count.max(1)).saturating_mul((self.open_writes.len() as u32).min(2 * open_count))
@@ -181,9 +183,10 @@ impl<C> VolumeState<C> {
         self.arrays[position.array].commits.wait_for(position.token, id, &mut self.scheduler);
     }
 
+    /// For write-backs and rewrites. The callers' writes have their own limit, because they could keep this one reached.
     pub(super) fn check_write_limit(&self, array: usize) -> Result<(), VolumeError> {
-        let limit = self.config.max_open_writes;
-        if Cap::OpenWrites.mark_if(self.arrays[array].open_writes.len() >= limit) {
+        let (state, limit) = (&self.arrays[array], self.config.max_open_writes);
+        if Cap::OpenWrites.mark_if(state.open_writes.len() - state.open_caller_write_count >= limit) {
             let array = self.layout.get_array_name(array);
             return Err(VolumeError::Overloaded(Overload::OpenWrites { array, limit }));
         }
@@ -200,8 +203,9 @@ impl<C> VolumeState<C> {
         let token = self.get_next_position(array).token;
         self.sectors.pin(entry);
         let open_count = self.arrays[array].open_writes.len() as u32 + 1;
-        self.arrays[array].open_caller_write_count += usize::from(kind.is_from_caller());
-        self.write_window.open_count += usize::from(kind.is_from_caller());
+        if kind.is_from_caller() {
+            self.record_caller_write(array);
+        }
         self.arrays[array].open_writes.push_back(OpenWrite {
             token,
             send_time: self.now,
@@ -226,11 +230,13 @@ impl<C> VolumeState<C> {
             self.sectors.prefetch_entry(write.entry);
             caller_write_count += usize::from(write.kind.is_from_caller());
         }
-        self.arrays[array].open_caller_write_count -= caller_write_count;
-        self.write_window.record_commit(self.now, caller_write_count);
         if let Some(oldest) = self.arrays[array].open_writes.front().filter(|write| write.token <= token) {
-            self.arrays[array].last_commit =
-                CommitSample { latency: self.now - oldest.send_time, open_count: oldest.open_count };
+            self.arrays[array].last_commit = CommitSample {
+                time: self.now,
+                latency: self.now - oldest.send_time,
+                open_count: oldest.open_count,
+            };
+            self.record_caller_commit(array, token, caller_write_count);
         }
         self.arrays[array].commits.advance_to(token, &mut self.scheduler);
         while self.arrays[array].open_discard_tokens.pop_front_if(|open| *open <= token).is_some() {}

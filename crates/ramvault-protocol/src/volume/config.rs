@@ -33,7 +33,8 @@ pub struct VolumeConfig {
     pub operation_timeout: Duration,
     /// More operations are refused as overloaded. A batch counts as [`compute_call_weight`](super::compute_call_weight).
     pub max_open_operations: usize,
-    /// Uncommitted sector writes per array, timed-out ones included. More wait, or are refused behind timed-out ones.
+    /// Uncommitted sector writes of callers per array, timed-out ones included. More wait, or are refused behind timed-out ones.
+    /// Write-backs and rewrites together have the same limit.
     pub max_open_writes: usize,
     /// Confirmations in flight. Later operations share the next one.
     pub max_open_confirmations: u64,
@@ -65,7 +66,7 @@ impl Default for VolumeConfig {
             operation_timeout: Duration::from_secs(5),
             // The calls of a stall of 3 s, at 20,000 per second.
             max_open_operations: 65_536,
-            max_open_writes: 16_384,
+            max_open_writes: 65_536,
             max_open_confirmations: 16,
             max_open_line_reads: 8_192,
             // Three quarters are protected from scans, which covers a hot set of 30,000 sectors.

@@ -336,7 +336,7 @@ impl<C> VolumeState<C> {
         }
         self.finish_survey_if_complete();
         if is_commit {
-            self.resume_window_waiters();
+            self.resume_window_waiters(array);
         }
         self.run_woken_operations();
     }

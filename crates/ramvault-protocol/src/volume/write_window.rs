@@ -4,16 +4,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::array::ArrayState;
 use super::{OperationId, Overload, VolumeError, VolumeState};
 use crate::{Cap, Timestamp};
 
-/// An array is slow if its last commit took this much longer than twice the fastest call.
+/// An array is slow if its last commit took this much longer than its round trip.
 const SLOW_COMMIT_DELAY: Duration = Duration::from_millis(100);
-/// Beside a slow array, all arrays together have as many open writes as they commit in this time, because they may
-/// share a link.
+/// Beside a slow array, all arrays together have as many open writes as they commit in its round trip and this time,
+/// because they may share a link.
 const WINDOW_DURATION: Duration = Duration::from_millis(250);
-/// A waiter is sent only with this much time left, or with half of a short timeout.
-const WAITER_MARGIN: Duration = Duration::from_millis(750);
+/// A waiter is sent only with this many windows of time left, or with half of a short timeout.
+const WAITER_MARGIN_FACTOR: u32 = 3;
+/// A write that has been open for this many windows is stalled.
+const STALL_FACTOR: u32 = 4;
 /// The time constant of the commit rate.
 const RATE_DURATION: Duration = Duration::from_millis(100);
 
@@ -23,7 +26,9 @@ pub(super) type WindowWaiters = BTreeMap<(Timestamp, u32), OperationId>;
 /// It counts only the callers' sectors, or write-backs and rewrites could starve those.
 #[derive(Default)]
 pub(super) struct WriteWindow {
-    pub open_count: usize,
+    open_count: usize,
+    /// The part of it in arrays that commit nothing, which would otherwise close the window of the others.
+    stalled_count: usize,
     /// The commits of about the `RATE_DURATION` before `commit_time`.
     recent_commit_count: f64,
     commit_time: Timestamp,
@@ -31,11 +36,33 @@ pub(super) struct WriteWindow {
     awaited_arrays: BTreeSet<usize>,
 }
 
+/// The latency of an array's commit without a queue. It is the lowest since the last probe, because it can rise.
+#[derive(Default)]
+pub(super) struct CommitRoundTrip {
+    latency: Option<Duration>,
+    /// The token and the send time of a write that the window has sent to the idle array.
+    probe: Option<(u64, Timestamp)>,
+}
+
+impl ArrayState {
+    fn is_slow(&self) -> bool {
+        self.last_commit.latency
+            > self.round_trip.latency.unwrap_or_default().saturating_add(SLOW_COMMIT_DELAY)
+    }
+
+    fn get_window_duration(&self) -> Duration {
+        self.round_trip.latency.unwrap_or_default().saturating_add(WINDOW_DURATION)
+    }
+
+    /// Whether both the oldest open write and `duration` are as long as a stall.
+    fn is_stall(&self, now: Timestamp, duration: Duration) -> bool {
+        self.get_oldest_write_age(now).min(duration) / STALL_FACTOR > self.get_window_duration()
+    }
+}
+
 impl WriteWindow {
-    pub fn record_commit(&mut self, now: Timestamp, sector_count: usize) {
-        self.recent_commit_count = self.get_recent_commit_count(now) + sector_count as f64;
-        self.commit_time = now;
-        self.open_count -= sector_count;
+    fn get_active_count(&self) -> usize {
+        self.open_count.saturating_sub(self.stalled_count)
     }
 
     fn get_recent_commit_count(&self, now: Timestamp) -> f64 {
@@ -50,17 +77,42 @@ impl<C> VolumeState<C> {
         if Cap::OpenWrites.mark_if(state.open_caller_write_count >= self.config.max_open_writes) {
             return true;
         }
-        let round_trip = self.delay_meter.get_min_latency().saturating_mul(2);
-        if state.last_commit.latency <= round_trip.saturating_add(SLOW_COMMIT_DELAY)
-            || state.open_caller_write_count == 0
-        {
+        if !state.is_slow() || state.open_caller_write_count == 0 {
             return false;
         }
-        let duration = round_trip.saturating_add(WINDOW_DURATION);
+        let window_count = window.get_recent_commit_count(self.now)
+            * state.get_window_duration().div_duration_f64(RATE_DURATION);
         // `check_commit_deadline` would take the writes from before a stall for a queue.
-        state.last_commit.latency.min(state.get_oldest_write_age(self.now)) / 4 > duration
-            || window.open_count as f64
-                >= window.get_recent_commit_count(self.now) * duration.div_duration_f64(RATE_DURATION)
+        state.is_stall(self.now, state.last_commit.latency)
+            || window.get_active_count() as f64 >= window_count
+    }
+
+    pub(super) fn record_caller_write(&mut self, array: usize) {
+        self.arrays[array].open_caller_write_count += 1;
+        self.write_window.open_count += 1;
+    }
+
+    /// If the window has shrunk to one write per array, the next commit's latency includes no queue.
+    fn start_round_trip_probe(&mut self, id: OperationId, array: usize) {
+        let window = &self.write_window;
+        let max_count = window.awaited_arrays.len() * self.scheduler[id].targets.len();
+        if self.arrays[array].open_caller_write_count == 0 && window.get_active_count() < max_count {
+            self.arrays[array].round_trip.probe = Some((self.get_next_position(array).token, self.now));
+        }
+    }
+
+    /// Call after `last_commit` is set. The commit of `token` has `sector_count` sectors of callers.
+    pub(super) fn record_caller_commit(&mut self, array: usize, token: u64, sector_count: usize) {
+        let (state, window) = (&mut self.arrays[array], &mut self.write_window);
+        state.open_caller_write_count -= sector_count;
+        window.open_count -= sector_count;
+        window.recent_commit_count = window.get_recent_commit_count(self.now) + sector_count as f64;
+        window.commit_time = self.now;
+        let (round_trip, latency) = (&mut state.round_trip, state.last_commit.latency);
+        round_trip.latency = Some(match round_trip.probe.take_if(|(probe_token, _)| *probe_token <= token) {
+            Some((_, send_time)) => self.now - send_time,
+            None => round_trip.latency.map_or(latency, |earlier| earlier.min(latency)),
+        });
     }
 
     /// Returns whether it has blocked the operation. It refuses one behind `max_open_writes` that have timed out.
@@ -90,13 +142,25 @@ impl<C> VolumeState<C> {
         Ok(true)
     }
 
-    /// Call after each commit.
-    pub(super) fn resume_window_waiters(&mut self) {
+    /// Call after each commit of `committed_array`.
+    pub(super) fn resume_window_waiters(&mut self, committed_array: usize) {
+        if !self.arrays[committed_array].is_slow() && self.write_window.awaited_arrays.is_empty() {
+            return;
+        }
+        let stalled_arrays =
+            self.arrays.iter().filter(|state| state.is_stall(self.now, self.now - state.last_commit.time));
+        self.write_window.stalled_count = stalled_arrays.map(|state| state.open_caller_write_count).sum();
         while let Some(array) = self.find_next_window_array()
             && let Some((_, id)) = self.arrays[array].window_waiters.pop_first()
         {
-            match self.check_waiter_deadline(id) {
-                Ok(()) => self.scheduler.wake(id),
+            if !self.scheduler.is_open(id) {
+                continue;
+            }
+            match self.check_waiter_deadline(id, array) {
+                Ok(()) => {
+                    self.start_round_trip_probe(id, array);
+                    self.scheduler.wake(id)
+                }
                 Err(cause) => self.fail_operation(id, VolumeError::Overloaded(cause)),
             }
             while let Some(id) = self.scheduler.pop_runnable() {
@@ -107,15 +171,13 @@ impl<C> VolumeState<C> {
     }
 
     /// Behind a backlog, the oldest waiter is always about to time out, and no estimate is exact enough to send it.
-    fn check_waiter_deadline(&self, id: OperationId) -> Result<(), Overload> {
-        if !self.scheduler.is_open(id) {
-            return Ok(());
-        }
+    fn check_waiter_deadline(&self, id: OperationId, array: usize) -> Result<(), Overload> {
         let operation = &self.scheduler[id];
         let timeout = operation.deadline.saturating_sub(self.now);
         let total_timeout = operation.deadline.saturating_sub(operation.start_time);
-        match timeout < WAITER_MARGIN.min(total_timeout / 2) {
-            true => Err(Overload::Deadline { expected_latency: WINDOW_DURATION, timeout }),
+        let expected_latency = self.arrays[array].get_window_duration();
+        match timeout < expected_latency.saturating_mul(WAITER_MARGIN_FACTOR).min(total_timeout / 2) {
+            true => Err(Overload::Deadline { expected_latency, timeout }),
             false => Ok(()),
         }
     }

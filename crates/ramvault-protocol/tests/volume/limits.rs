@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::ArrayEvent;
 use ramvault_protocol::volume::{
-    ArrayName, Backlog, InvalidArgument, Operation, Overload, SectorWrite, UnavailableCause, VolumeConfig,
-    VolumeError, VolumeStatus, WriteRouting,
+    ArrayName, Backlog, InvalidArgument, Operation, Outcome, Overload, SectorWrite, UnavailableCause,
+    VolumeConfig, VolumeError, VolumeStatus, WriteRouting,
 };
 
 use crate::checker::parse_plaintext;
@@ -66,7 +66,9 @@ fn timed_out_writes_count_against_the_write_limit() {
 
 #[test]
 fn a_batch_counts_toward_max_open_operations_by_its_sectors() {
-    for (max_open_operations, expected_count) in [(65_536, 1_024), (16_384, 1_024), (100, 100)] {
+    for (max_open_operations, expected_count) in
+        [(65_536, 1_024), (16_384, 1_024), (1_100, 1_100), (100, 100)]
+    {
         let config = VolumeConfig { max_open_operations, ..VolumeConfig::default() };
         let mut simulation = Simulation::new(64, 2, 1024, config);
         let (signer, sectors) = (simulation.attach_signer(), Vec::from_iter(0..64));
@@ -74,6 +76,26 @@ fn a_batch_counts_toward_max_open_operations_by_its_sectors() {
         let open_count = updates.iter().filter(|&&update| simulation.get_result(update).is_none()).count();
         assert_eq!(open_count, expected_count, "max_open_operations is {max_open_operations}");
     }
+}
+
+#[test]
+fn callers_at_the_write_limit_of_a_home_refuse_no_discard_or_erasure() {
+    let mut simulation =
+        Simulation::new(64, 1, 16, VolumeConfig { max_open_writes: 4, ..VolumeConfig::default() });
+    let signer = simulation.attach_signer();
+    simulation.commit_writes(signer, [0, 1]);
+    for sector in 8..16 {
+        let write = simulation.create_write(sector, None);
+        simulation.submit(signer, Operation::WriteCold(write));
+    }
+    simulation.run_confirmations(signer);
+    let discard = simulation
+        .submit(signer, Operation::Write(SectorWrite { sector: 0, body: None, expected_version: None }));
+    let version = simulation.checker.get_current_value(1).version;
+    let erasure = simulation.submit(signer, Operation::WaitErased { sector: 1, version });
+    simulation.run_all_arrays(signer);
+    simulation.get_written_version(discard);
+    assert_eq!(simulation.get_result(erasure), Some(&Ok(Outcome::Erased)));
 }
 
 #[test]

@@ -360,6 +360,21 @@ fn a_lasting_slowdown_is_refused_like_an_overload() {
 }
 
 #[test]
+fn a_round_trip_that_has_grown_refuses_no_call_also_beside_a_silent_home() {
+    for (round_trip_ms, silent_arrays) in [(120, 0..0), (400, 0..0), (120, 0..1), (400, 0..1)] {
+        // The silent home's calls share no sector with the others.
+        let expected_count = 2_000 * (4 - silent_arrays.len() as u32);
+        let mut load = Load { silent_arrays, ..Load::start(20_000, MILLISECOND) };
+        load.run(2_000, None, Duration::from_secs(2));
+        load.round_trip = round_trip_ms * MILLISECOND;
+        load.run(2_000, None, Duration::from_secs(6));
+        let tally = load.run(2_000, None, Duration::from_secs(4));
+        assert!(tally.success_count * 100 >= expected_count * 95, "{round_trip_ms} ms: {tally:?}");
+        assert_eq!(tally.refusal_count, 0, "{round_trip_ms} ms");
+    }
+}
+
+#[test]
 fn the_open_calls_of_a_silent_home_are_no_backlog() {
     let mut load = Load { silent_arrays: 0..2, ..Load::start(20_000, MILLISECOND) };
     load.run(2_000, None, Duration::from_secs(3));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ramvault_protocol::volume::{Operation, VolumeConfig};
+use ramvault_protocol::volume::Operation;
 
 use crate::script::{SECTOR, SETTLING_TIME};
 use crate::scripted_signer::{CACHE_ARRAY, Signer, start_volume_cluster};
@@ -26,17 +26,17 @@ fn a_call_outlasts_the_tcp_backoff_after_a_partition_beside_three_crashes() {
 
     let read = signer.submit(READ);
     signer.run_until(&mut cluster, Duration::from_millis(250), |_| false);
+    signer.volume.handle_timeout(Duration::from_millis(250));
     cluster.release(backoff);
     let result = signer.wait_for_result(&mut cluster, read, SETTLING_TIME);
     assert!(matches!(result, Some(Ok(_))), "the read failed although a quorum answered within its timeout");
 }
 
 #[test]
-#[should_panic(expected = "the read failed after the end of the partition")]
+#[should_panic(expected = "the read took over 100 ms after the partition")]
 fn a_call_with_a_short_timeout_succeeds_just_after_a_partition() {
     let mut cluster = start_volume_cluster();
-    let config = VolumeConfig { operation_timeout: Duration::from_millis(100), ..VolumeConfig::default() };
-    let mut signer = Signer::attach_with_config(&mut cluster, config);
+    let mut signer = Signer::attach(&mut cluster);
     signer.update_counter(&mut cluster, 1);
     let partition = cluster.isolate(&signer.get_writers());
     signer.submit(READ);
@@ -44,6 +44,6 @@ fn a_call_with_a_short_timeout_succeeds_just_after_a_partition() {
     cluster.remove_rule(partition);
 
     let read = signer.submit(READ);
-    let result = signer.wait_for_result(&mut cluster, read, SETTLING_TIME);
-    assert!(matches!(result, Some(Ok(_))), "the read failed after the end of the partition");
+    let result = signer.wait_for_result(&mut cluster, read, Duration::from_millis(100));
+    assert!(matches!(result, Some(Ok(_))), "the read took over 100 ms after the partition");
 }
