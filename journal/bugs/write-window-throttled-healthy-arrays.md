@@ -10,4 +10,9 @@ A model tester of the [write window](../overload.md#the-write-window) found thre
 
 Leaving out every array with an old write failed: in a real slowdown all have one, and 9,039 outcomes became unknown.
 
-**Tests.** `a_round_trip_that_has_grown_refuses_no_call_also_beside_a_silent_home`, `callers_at_the_write_limit_of_a_home_refuse_no_discard_or_erasure` and `a_batch_counts_toward_max_open_operations_by_its_sectors`.
+## The same mistake in the delay estimate
+
+Its lowest latency was also that since the attach, in release 0.4.0 too. After the round trip had grown to 100 ms, the tester's calls with a deadline of 300 ms were refused at 77%, without any backlog.
+Every 500 ms it is now replaced by that period's lowest, if one of those calls began behind at most 64 others. A false queue always shrinks the admitted calls to that number. In the rerun, 675 calls were refused just after the step, and none later.
+
+**Tests.** `a_round_trip_that_has_grown_is_no_backlog`, `a_round_trip_that_has_grown_refuses_no_call_also_beside_a_silent_home`, `callers_at_the_write_limit_of_a_home_refuse_no_discard_or_erasure` and `a_batch_counts_toward_max_open_operations_by_its_sectors`.

@@ -21,6 +21,8 @@ const PARTIAL_BATCH_COUNT: f64 = 3.0;
 const MIN_BATCH_DURATION: Duration = Duration::from_millis(50);
 /// A queue of this length is no stall. Calls may time out in it, so their latency understates it.
 const LONG_QUEUE_DELAY: Duration = Duration::from_secs(3);
+/// The lowest latency can rise at this interval.
+const LATENCY_PERIOD: Duration = Duration::from_millis(500);
 /// A call keeps two thirds of its time for the variation between calls, but at most this.
 const MAX_MARGIN: Duration = Duration::from_secs(1);
 /// No call is refused until calls have really queued for 1 / this of its budget.
@@ -87,6 +89,15 @@ struct Sums {
     open_count: f64,
 }
 
+/// The successes since `start_time`.
+#[derive(Default)]
+struct LatencyPeriod {
+    start_time: Timestamp,
+    min_latency: Option<Duration>,
+    /// Whether one began without a backlog. A longer round trip looks like a queue until admission has removed that.
+    has_unqueued_call: bool,
+}
+
 #[derive(Default)]
 pub(super) struct DelayMeter {
     window: Window,
@@ -94,6 +105,7 @@ pub(super) struct DelayMeter {
     window_start_time: Option<Timestamp>,
     sums: Sums,
     min_latency: Option<Duration>,
+    latency_period: LatencyPeriod,
     /// The successes of about the `RECENT_RATE_DURATION` before `update_time`.
     recent_success_count: f64,
     peak_success_count: f64,
@@ -107,6 +119,9 @@ pub(super) struct DelayMeter {
 impl DelayMeter {
     pub fn record_success(&mut self, latency: Duration, open_count: usize, weight: usize) {
         self.min_latency = Some(self.min_latency.map_or(latency, |earlier| earlier.min(latency)));
+        let period = &mut self.latency_period;
+        period.min_latency = Some(period.min_latency.map_or(latency, |earlier| earlier.min(latency)));
+        period.has_unqueued_call |= open_count <= MIN_BACKLOG_COUNT;
         self.recent_success_count += weight as f64;
         self.record_sample(latency, open_count, weight);
     }
@@ -125,6 +140,15 @@ impl DelayMeter {
 
     /// Call after each batch of inputs.
     pub fn update_estimate(&mut self, now: Timestamp, open_count: usize) -> DelayEstimate {
+        if now.saturating_sub(self.latency_period.start_time) >= LATENCY_PERIOD {
+            let period = mem::replace(
+                &mut self.latency_period,
+                LatencyPeriod { start_time: now, ..LatencyPeriod::default() },
+            );
+            if period.has_unqueued_call {
+                self.min_latency = period.min_latency;
+            }
+        }
         let elapsed = now.saturating_sub(mem::replace(&mut self.update_time, now));
         self.recent_success_count /= 1.0 + elapsed.div_duration_f64(RECENT_RATE_DURATION);
         self.peak_success_count = (self.peak_success_count

@@ -302,6 +302,17 @@ fn a_long_round_trip_is_no_backlog() {
 }
 
 #[test]
+fn a_round_trip_that_has_grown_is_no_backlog() {
+    // A direct write takes two round trips.
+    for (round_trip_ms, timeout_ms, rate) in [(50, 300, 2_000), (150, 1_000, 1_000), (15, 50, 20_000)] {
+        let (mut load, timeout) = (Load::start(200_000, MILLISECOND), Some(timeout_ms * MILLISECOND));
+        load.round_trip = round_trip_ms * MILLISECOND;
+        load.run(rate, timeout, Duration::from_secs(4));
+        assert_eq!(load.run(rate, timeout, Duration::from_secs(2)).count_errors(), 0, "{round_trip_ms} ms");
+    }
+}
+
+#[test]
 fn a_stall_refuses_no_call_that_can_outlast_it() {
     for rate in [10, 200, 4_000] {
         let mut load = Load::start(20_000, MILLISECOND);

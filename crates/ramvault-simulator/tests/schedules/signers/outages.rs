@@ -9,7 +9,7 @@ use crate::scripted_signer::{CACHE_ARRAY, Signer, start_volume_cluster};
 
 const READ: Operation = Operation::Read { sector: SECTOR as u64 };
 
-/// The partition ends with the crashes. The held messages stand for TCP's retransmission timer, as measured.
+/// The partition ends with the crashes. The held messages stand for TCP's retransmission timer.
 #[test]
 #[should_panic(expected = "the read failed although a quorum answered within its timeout")]
 fn a_call_outlasts_the_tcp_backoff_after_a_partition_beside_three_crashes() {
@@ -22,7 +22,8 @@ fn a_call_outlasts_the_tcp_backoff_after_a_partition_beside_three_crashes() {
     signer.run_until(&mut cluster, Duration::from_millis(2_800), |_| false);
     members[3..6].iter().for_each(|&member| cluster.kill(member));
     signer.submit(READ);
-    signer.run_until(&mut cluster, Duration::from_millis(2_100), |_| false);
+    // The simulator closes no connection at a crash, so the writer needs 2 s more to notice it.
+    signer.run_until(&mut cluster, Duration::from_millis(4_100), |_| false);
 
     let read = signer.submit(READ);
     signer.run_until(&mut cluster, Duration::from_millis(250), |_| false);
@@ -38,12 +39,14 @@ fn a_call_with_a_short_timeout_succeeds_just_after_a_partition() {
     let mut cluster = start_volume_cluster();
     let mut signer = Signer::attach(&mut cluster);
     signer.update_counter(&mut cluster, 1);
-    let partition = cluster.isolate(&signer.get_writers());
-    signer.submit(READ);
-    signer.run_until(&mut cluster, Duration::from_millis(1_500), |_| false);
-    cluster.remove_rule(partition);
+    for duration_ms in [1_500, 1_800, 2_100] {
+        let partition = cluster.isolate(&signer.get_writers());
+        signer.submit(READ);
+        signer.run_until(&mut cluster, Duration::from_millis(duration_ms), |_| false);
+        cluster.remove_rule(partition);
 
-    let read = signer.submit(READ);
-    let result = signer.wait_for_result(&mut cluster, read, Duration::from_millis(100));
-    assert!(matches!(result, Some(Ok(_))), "the read took over 100 ms after the partition");
+        let read = signer.submit(READ);
+        let result = signer.wait_for_result(&mut cluster, read, Duration::from_millis(100));
+        assert!(matches!(result, Some(Ok(_))), "the read took over 100 ms after the partition");
+    }
 }
