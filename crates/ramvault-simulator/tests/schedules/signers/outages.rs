@@ -22,8 +22,8 @@ fn a_call_outlasts_the_tcp_backoff_after_a_partition_beside_three_crashes() {
     signer.run_until(&mut cluster, Duration::from_millis(2_800), |_| false);
     members[3..6].iter().for_each(|&member| cluster.kill(member));
     signer.submit(READ);
-    // The simulator closes no connection at a crash, so the writer needs 2 s more to notice it.
-    signer.run_until(&mut cluster, Duration::from_millis(4_100), |_| false);
+    // The simulator closes no connection at a crash, so the writer reports the outage up to 3 s later.
+    signer.run_until(&mut cluster, Duration::from_millis(5_100), |_| false);
 
     let read = signer.submit(READ);
     signer.run_until(&mut cluster, Duration::from_millis(250), |_| false);
