@@ -36,7 +36,7 @@ No design helps against a peer that saturates the link or the accept queue, or t
 
 **Cause.** The loop started one thread and joined another for each connection. A faster flood filled the kernel's queue, which then dropped connections from every caller.
 
-**Fix.** The loop waits for no thread. It accepts up to 64 connections for each thread that it starts, into a queue of at most 2,048. Their class is the address and the length of the first frame, which tells a ticket. The classes take turns, and a full queue drops the oldest connection of the largest. A connection that has sent nothing gets no thread.
+**Fix.** The loop waits for no thread. It accepts up to 64 connections for each thread that it starts, into a queue of at most 2,048. Their class is the address and the length of the first frame, which tells a ticket. The classes take turns, and a full queue drops the oldest connection of the largest. A connection that has sent nothing gets no thread, and at most 64 of those stay.
 
 The table has the runs of `status` that succeeded in 9 s, beside one flooding process on loopback. The daemon had 2 CPUs of a busy machine. Each figure is one run, of a release build before and a development build after.
 

@@ -21,6 +21,8 @@ use crate::control::{HANDSHAKE_TIMEOUT, TICKET_BYTES};
 
 /// The most connections that one call accepts.
 pub(super) const MAX_BATCH_SIZE: usize = 64;
+/// A caller sends its first frame at once, so few connections without one belong to callers.
+const MAX_SILENT_CONNECTIONS: usize = 64;
 const LISTENER_ID: u64 = 0;
 
 /// What the length of a connection's first frame shows. Among classes of one size, the greatest loses a connection.
@@ -42,6 +44,8 @@ pub(super) struct ConnectionQueue<'a> {
     classes: BTreeMap<Class, BTreeMap<u64, TcpStream>>,
     /// The class and the time of the accept, by id.
     entries: BTreeMap<u64, (Class, Instant)>,
+    /// The entries with `FirstFrame::Absent`.
+    silent_count: usize,
     last_id: u64,
     last_served_class: Option<Class>,
 }
@@ -69,6 +73,7 @@ impl<'a> ConnectionQueue<'a> {
             capacity,
             classes,
             entries,
+            silent_count: 0,
             last_id: LISTENER_ID,
             last_served_class: None,
         })
@@ -103,8 +108,13 @@ impl<'a> ConnectionQueue<'a> {
         let (stream, peer) = self.listener.accept()?;
         self.last_id += 1;
         self.insert_connection(self.last_id, stream, peer.ip(), Instant::now())?;
-        if self.entries.len() > self.capacity {
-            let ranks = self.classes.iter().filter_map(|(&(_, first_frame), streams)| {
+        let has_silent_excess = self.silent_count > MAX_SILENT_CONNECTIONS;
+        if has_silent_excess || self.entries.len() > self.capacity {
+            let classes = self
+                .classes
+                .iter()
+                .filter(|((_, frame), _)| !has_silent_excess || *frame == FirstFrame::Absent);
+            let ranks = classes.filter_map(|(&(_, first_frame), streams)| {
                 Some((streams.len(), first_frame, Reverse(*streams.keys().next()?)))
             });
             ranks.max().and_then(|(.., Reverse(id))| self.remove_connection(id));
@@ -122,6 +132,7 @@ impl<'a> ConnectionQueue<'a> {
         let Some(first_frame) = peek_first_frame(&stream) else { return Ok(()) };
         if first_frame == FirstFrame::Absent {
             epoll::add(&self.epoll, &stream, EventData::new_u64(id), EventFlags::IN | EventFlags::ONESHOT)?;
+            self.silent_count += 1;
         }
         self.entries.insert(id, ((peer_ip, first_frame), accept_time));
         self.classes.entry((peer_ip, first_frame)).or_default().insert(id, stream);
@@ -130,6 +141,7 @@ impl<'a> ConnectionQueue<'a> {
 
     fn remove_connection(&mut self, id: u64) -> Option<(TcpStream, IpAddr, Instant)> {
         let (class, accept_time) = self.entries.remove(&id)?;
+        self.silent_count -= usize::from(class.1 == FirstFrame::Absent);
         let streams = self.classes.get_mut(&class)?;
         let stream = streams.remove(&id)?;
         if streams.is_empty() {
