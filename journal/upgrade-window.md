@@ -47,4 +47,4 @@ Let 0.3.0 retire a host and fill its domain. That host boots with the daemon of 
 
 A host that an older command has retired, and that `hosts.toml` omits, is in no list. A command of this release can therefore fill its domain, and the same case follows. Only refusing every change of a domain would close that, with the cost above.
 
-A rebooted host that reaches no daemon has the same history as one that an older command has retired, so it must wait for its lease.
+A rebooted host that reaches no daemon has the same history as one that an older command has retired, so it must wait for its lease. `a_rebooted_host_that_reaches_no_daemon_fills_its_slot_beside_an_old_voter` is expected to fail.

@@ -6,5 +6,5 @@ The check looked for evidence of a timeout. A relay closes the members' sockets 
 Now the check needs the signer's own word. A closing signer sends `OwnerHasDetached`, and so many members must have it that the others are no read quorum. A volume that never had a signer, is not active, or has that many blank members needs none.
 Rejected: a relay that leaves the sockets open. A signer that gets no answers closes its sessions too, and a member that joins later knows nothing.
 
-Cost: `down` needs `--force`, or one `ramvault read` first, after a signer that exited without `close` or is of an older release, and after 10 members were replaced without a signer. Older members and hosts always need `--force`.
+Cost: `down` needs `--force`, or one `ramvault read` first, after a signer that exited without `close` or is of an older release, and after [members of 0.4.0 were replaced](down-needed-force-after-an-upgrade.md) without a signer. Older members and hosts always need `--force`.
 The tests are `down_refuses_behind_relays_until_a_signer_has_closed_the_volume` and `older_blank_and_sealed_members_prove_nothing`.

@@ -12,6 +12,8 @@
 
 **Rejected.** A higher `leave_margin` would hold back only a member without a successor. But a member that has just joined lacks the session for a moment, and the raised margin would then fail the command.
 
-**Limits.** The members' own rule for leaving does not know the others' sessions, so a path that fails after a step has begun is not counted. `loss_tolerance` in `status --json` counts among the members only.
+A path can also fail after a step has begun. So each `ProbeReply` tells whether its sender has the owner's session, and a member that would vacate its slot counts by the same rule, up to its last probe before the `Accept`. That costs one byte per reply. A refusal only delays the leave, because the host repeats its request.
 
-**Tests.** `a_voter_without_the_signers_session_counts_as_down_for_a_restart`, `a_voter_without_the_signers_session_lowers_can_lose` and `no_voter_is_replaced_while_the_signer_would_lack_the_margin`.
+**Limits.** Members of 0.4.0 or older count as connected, and a session ends only some seconds after its path has failed. `loss_tolerance` in `status --json` counts among the members only.
+
+**Tests.** `a_voter_without_the_signers_session_counts_as_down_for_a_restart`, `a_voter_without_the_signers_session_lowers_can_lose`, `a_voter_without_the_owners_session_counts_as_down` and `no_voter_is_replaced_while_the_signer_would_lack_the_margin`.

@@ -8,6 +8,8 @@
 
 **Fix.** Each command now checks the other's state at every step. When it ends, also with an error, it gives any slot with a retired build an admitted one, so whichever ends later repairs the layout.
 
-If the later command is killed in between, the next `upgrade` with the new build repairs it. Deciding `min_release` in the layout would close that gap, but hosts of the previous release drop unknown fields.
+That left a gap if the later command was killed in between. So `upgrade` now commits `min_release` to the layout before it sends the first order, and a revert checks the base of each of its generations. Older hosts drop the field, but keep the signed copy, from which it is restored. The repair stays for a race with a command of 0.4.0, which ignores the field.
 
-**Test.** `a_revert_that_races_with_the_end_of_its_upgrade_leaves_no_retired_build_in_the_layout`.
+**Cost.** One more generation per upgrade. An upgrade that fails after that generation cannot be reverted, even if no array has taken the order yet. The check for a signer of 0.3.0 comes first.
+
+**Tests.** `a_revert_that_races_with_the_end_of_its_upgrade_leaves_no_retired_build_in_the_layout` and `a_revert_is_refused_before_the_arrays_get_the_order_that_retires_its_build`.

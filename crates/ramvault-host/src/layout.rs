@@ -18,7 +18,7 @@ pub(crate) use change::LayoutChange;
 pub(crate) use download::{download_change, download_layouts, query_headers};
 use ramvault_channel::ReleaseCertificate;
 pub use ramvault_control::SlotId;
-use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemoryPlan, PrefillKind};
+use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemoryPlan, PrefillKind, Release};
 use ramvault_transport::Address;
 pub(crate) use selection::ReportedLayouts;
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,9 @@ pub struct Layout {
     /// The retired hosts that the operator has declared dead. They do not vote on the next generation.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) dead_hosts: BTreeSet<String>,
+    /// An upgrade has begun to raise the arrays' `min_release` to this, so no later generation assigns an older build.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) min_release: Option<Release>,
     /// The operator's signature on the other fields, so that no host can forge a layout.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signature: Option<crate::ValueSignature>,
@@ -213,7 +216,7 @@ impl Layout {
         (self.standby_policy, &self.arrays) == (other.standby_policy, &other.arrays)
             && (self.enclave_limit, &self.spare_addresses) == (other.enclave_limit, &other.spare_addresses)
             && (&self.host_keys, &self.retired_hosts) == (&other.host_keys, &other.retired_hosts)
-            && self.dead_hosts == other.dead_hosts
+            && (&self.dead_hosts, self.min_release) == (&other.dead_hosts, other.min_release)
     }
 
     /// Returns false if this layout differs from `base` only in arrays and spare addresses that `host_name` has no part

@@ -17,8 +17,8 @@ use self::since_version_6::since_version_7;
 use crate::shard_batch::without_shards;
 use crate::volume::BackupRecord;
 use crate::{
-    Destination, DomainId, Epoch, Lifecycle, PrefillStage, Record, SectorIndex, Segment, ShardBatch, Slot,
-    SlotSet, Timestamp, Version,
+    Destination, DomainId, Epoch, Lifecycle, NodeKey, PrefillStage, Record, SectorIndex, Segment, ShardBatch,
+    Slot, SlotSet, Timestamp, Version,
 };
 
 /// The largest encoded message.
@@ -53,7 +53,7 @@ pub struct Transmit {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
-    /// The sender's segment. Only `Record`, `BackupRecord` and the owner's notices have an effect in another segment.
+    /// The sender's segment. Only `Record`, `BackupRecord` and notices about the owner have an effect in another segment.
     pub segment: Segment,
     pub body: Body,
 }
@@ -123,6 +123,9 @@ pub enum Body {
         /// Ignored. Protocol version 5 has this field.
         silent_slots: SlotSet,
         is_damaged: bool,
+        /// The sender has no session with the owner.
+        #[serde(default, with = "since_version_7")]
+        is_owner_disconnected: bool,
     },
     Prepare {
         ballot: Ballot,
@@ -315,6 +318,8 @@ pub enum Body {
 
     /// From the owner to its members, and from them to joiners and before each `Presence`. Since version 7.
     BackupRecord(Arc<BackupRecord>),
+    /// A member tells a joiner that this owner has sent `OwnerHasDetached`. Since version 7.
+    DetachedOwner(NodeKey),
 }
 
 /// The SHA-256 of the little-endian versions of a range. A sector without a value has version 0.
@@ -371,6 +376,7 @@ impl Body {
             Self::MajorityPrepare { .. } | Self::MajorityLevel { .. } | Self::FetchHeaders(_) => 6,
             Self::LabelScan(_) | Self::LabelScanReply { .. } => 6,
             Self::BackupRecord(_) => 7,
+            Self::DetachedOwner(_) => 7,
             _ => MIN_PROTOCOL_VERSION,
         }
     }

@@ -117,6 +117,7 @@ fn create_core_messages() -> Vec<Message> {
             is_writer_silent: false,
             silent_slots: [Slot(0), Slot(12)].into_iter().collect(),
             is_damaged: false,
+            is_owner_disconnected: false,
         },
         Body::Prepare { ballot, round_trip: Duration::ZERO },
         Body::Promise {
@@ -197,6 +198,7 @@ fn create_version_5_messages() -> Vec<Message> {
             is_writer_silent: false,
             silent_slots: SlotSet::default(),
             is_damaged: true,
+            is_owner_disconnected: false,
         },
         Body::Promise {
             domain: None,
@@ -340,11 +342,14 @@ fn create_version_7_messages() -> Vec<Message> {
     for message in &mut messages {
         if let Body::Presence(presence) = &mut message.body {
             presence.has_owner_detached = Some(true);
+        } else if let Body::ProbeReply { is_owner_disconnected, .. } = &mut message.body {
+            *is_owner_disconnected = true;
         }
     }
     let state = BackupState { current: vec![[1; 8]], replaced: vec![[2; 8], [3; 8]], has_ended: true };
     let bodies = [Body::BackupRecord(Arc::new(BackupRecord { epoch: 4, state }))];
     messages.extend(bodies.map(|body| Message { segment: Segment(3), body }));
+    messages.push(Message { segment: Segment(3), body: Body::DetachedOwner(NodeKey([0x22; 32])) });
     messages
 }
 

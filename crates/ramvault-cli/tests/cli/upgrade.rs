@@ -243,9 +243,42 @@ fn a_revert_that_races_with_the_end_of_its_upgrade_leaves_no_retired_build_in_th
         &finish_upgrade,
     );
     assert!(cluster.cluster().get_layout().iter_members().all(|(_, member)| member.certificate.release == 2));
-    assert_eq!(result.unwrap_err().to_string(), "release 1 is retired: min_release is 2");
+    assert!(result.unwrap_err().to_string().starts_with("another command changed the layout"));
     cluster.kill_member(0, 0);
     cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_revert_is_refused_before_the_arrays_get_the_order_that_retires_its_build() {
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
+    let binary = sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2");
+    let key = cluster.cluster().directory().load_release_key().unwrap();
+    let first_build = Build::sign(ENCLAVE.as_ref(), 1, &key).unwrap();
+    let options = UpgradeOptions { keep_min_release: false, margin: None, timeout: TIMEOUT };
+    let once = std::sync::Once::new();
+    let revert_upgrade = |step: &str, _, _| {
+        if step == "raising min_release" {
+            once.call_once(|| {
+                // Another operator's directory has a lock of its own.
+                std::fs::remove_file(cluster.directory().join("lock")).unwrap();
+                let result = cluster.cluster().upgrade(&first_build, &options, &|step, _, _| {
+                    assert_ne!(step, "replacing members", "the revert assigns a build that is being retired")
+                });
+                assert_eq!(result.unwrap_err().to_string(), "release 1 is retired: min_release is 2");
+            });
+        }
+    };
+    cluster.cluster().upgrade(&Build::load(binary.as_ref()).unwrap(), &options, &revert_upgrade).unwrap();
+    assert!(once.is_completed());
+}
+
+#[test]
+fn down_needs_no_force_after_an_upgrade_of_a_closed_volume() {
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
+    assert_success(cluster.write_sector(1, b"wallet"));
+    let binary = sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2");
+    assert_success(cluster.run(&["upgrade", &binary]));
+    assert_success(cluster.run(&["down", "--yes"]));
 }
 
 #[test]

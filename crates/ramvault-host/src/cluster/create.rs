@@ -432,6 +432,7 @@ impl HostSet {
             enclave_limit,
             retired_hosts: Some(self.directory.load_retired_hosts()?),
             dead_hosts: Default::default(),
+            min_release: None,
             signature: None,
         };
         self.keyring.sign_layout(&mut layout)?;

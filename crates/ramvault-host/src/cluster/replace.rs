@@ -183,8 +183,9 @@ fn check_successor_fits(layout: &Layout, member: &SlotStatus) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn check_min_release(status: &ClusterStatus, release: Release) -> Result<()> {
-    let min_release = status.iter_members().map(|member| member.report.min_release).max().unwrap_or(0);
+pub(super) fn check_min_release(layout: &Layout, status: &ClusterStatus, release: Release) -> Result<()> {
+    let reported = status.iter_members().map(|member| member.report.min_release);
+    let min_release = reported.chain(layout.min_release).max().unwrap_or(0);
     ensure!(release >= min_release, "release {release} is retired: min_release is {min_release}");
     Ok(())
 }
@@ -226,8 +227,8 @@ impl Cluster {
         let (mut joiners, mut crash_loops) = (JoinerMonitor::default(), CrashLoopMonitor::default());
         loop {
             let (status, base) = (self.get_status(), self.get_layout());
+            release.map_or(Ok(()), |release| check_min_release(&base, &status, release))?;
             ensure!(base.generation == generation, CONFLICT_MESSAGE);
-            release.map_or(Ok(()), |release| check_min_release(&status, release))?;
             progress("replacing members", (slots.len() - pending.len()) as u64, slots.len() as u64);
             let unblocked_slots = list_unblocked_slots(&base, &status, &pending, margin);
             let mut selected = select_enclaves(&base, &status, &unblocked_slots, |member| {

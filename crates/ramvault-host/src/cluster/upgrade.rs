@@ -53,7 +53,7 @@ impl Cluster {
             "an array has too few voters; run `ramvault recover` first"
         );
         build.check_signer(&layout.get_first_array().1.genesis.release_key)?;
-        check_min_release(&status, release)?;
+        check_min_release(&layout, &status, release)?;
         // Release 0.4.0 let such a signer serve in record format 6, where the new members would refuse it.
         check_signer_release(status.iter_members().filter(|member| member.report.supports_majority_seal))?;
         for (id, member) in layout.iter_members() {
@@ -133,12 +133,12 @@ impl Cluster {
         Ok(slots.len())
     }
 
-    /// One command can raise `min_release` while another gives a slot an older build, which could never join.
-    /// Each calls this after its own step, so the later one sees both.
+    /// A command of release 0.4.0 ignores [`Layout::min_release`]. It can raise the arrays' one while this command gives
+    /// a slot an older build, which could never join, or the reverse. Each calls this last, so the later one sees both.
     fn restore_retired_slots(&self) -> Result<()> {
         let (status, base) = (self.get_status(), self.get_layout());
         let is_retired =
-            |member: &MemberLayout| check_min_release(&status, member.certificate.release).is_err();
+            |member: &MemberLayout| check_min_release(&base, &status, member.certificate.release).is_err();
         let Some((_, admitted)) = base.iter_members().find(|(_, member)| !is_retired(member)) else {
             return Ok(());
         };
@@ -180,6 +180,11 @@ impl Cluster {
                 CONFLICT_MESSAGE
             );
             check_signer_release(status.arrays.iter().filter(is_pending).flat_map(|array| &array.members))?;
+            // The agreement orders this generation and that of a concurrent revert, so only one of them proceeds.
+            if layout.min_release < Some(release) && status.arrays.iter().any(|array| is_pending(&array)) {
+                let next_layout = Layout { min_release: Some(release), ..Layout::clone(&layout) };
+                self.commit_generation(&layout, next_layout, &status)?;
+            }
             // One proposer per array avoids competing ballots; each attempt asks the next slot.
             let pending = status.arrays.iter().filter(is_pending);
             let proposers: Vec<_> =

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use ramvault_protocol::Release;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Layout;
@@ -17,6 +18,7 @@ struct LaterFields {
     host_keys: HostKeys,
     retired_hosts: Option<BTreeSet<String>>,
     dead_hosts: BTreeSet<String>,
+    min_release: Option<Release>,
 }
 
 impl Serialize for Layout {
@@ -33,6 +35,7 @@ impl<'de> Deserialize<'de> for Layout {
             && let Some(Ok(fields)) = layout.signature.as_ref().map(|signature| signature.parse_copy::<LaterFields>())
         {
             (layout.retired_hosts, layout.dead_hosts) = (fields.retired_hosts, fields.dead_hosts);
+            layout.min_release = fields.min_release;
             if layout.spare_addresses.is_empty()
                 && layout.enclave_limit.is_none()
                 && layout.host_keys.is_empty()

@@ -38,6 +38,11 @@ impl Member {
             Body::OwnerHasDetached if self.record.is_owner(from.key()) => {
                 self.replication.record_detach(from.key())
             }
+            Body::DetachedOwner(key)
+                if matches!(from, Peer::Member(_)) && !is_retired_build && self.record.is_owner(key) =>
+            {
+                self.replication.record_detach(key)
+            }
             Body::OwnerHasStartedExport if self.record.is_owner(from.key()) => {
                 self.replication.record_export()
             }

@@ -143,6 +143,10 @@ impl Service {
         if !self.member.record().is_owner(from.key()) {
             self.record_owner_activity(sessions);
         }
+        // A probe can permit a leave.
+        if matches!(message.body, Body::Probe { .. } | Body::ProbeReply { .. }) {
+            self.member.set_owner_connected(self.is_owner_connected(sessions));
+        }
         let mut is_ready_successor = false;
         match &message.body {
             // A catch-up reply can end a majority seal's level.

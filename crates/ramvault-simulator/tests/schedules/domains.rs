@@ -347,6 +347,21 @@ fn an_enclave_without_a_domain_joins_only_while_the_layout_names_its_release() {
     }
 }
 
+/// A host that reaches too few daemons grants no lease, because an older command may have retired it
+/// (journal/upgrade-window.md).
+#[test]
+#[should_panic(expected = "the slot stays down")]
+fn a_rebooted_host_that_reaches_no_daemon_fills_its_slot_beside_an_old_voter() {
+    let mut script = start_array_with_old_voter();
+    let node = replace_member_by_release(&mut script, 3, 1, FIRST_RELEASE + 1);
+    script.enable_join_leases(node);
+    script.run_for(SETTLING_TIME);
+    let has_joined = count_voters(&script, [node]) == 1;
+    script.renew_join_lease(node, Duration::ZERO);
+    script.wait_until_role(node, Role::Voter);
+    assert!(has_joined, "the slot stays down");
+}
+
 /// A command of release 0.3.0 has retired the host and filled its domain, and the host's daemon of that release grants
 /// the leases of its former slots. No code of this release has to run (journal/upgrade-window.md).
 #[test]

@@ -52,6 +52,22 @@ fn members_that_all_ask_at_once_leave_only_down_to_the_margin() {
 }
 
 #[test]
+fn a_voter_without_the_owners_session_counts_as_down() {
+    // The owner loses nothing if it lacks the leaving member, or most members.
+    for (ownerless_slots, margin, expected_count) in
+        [(1..4, 0, 0), (1..3, 0, 1), (1..2, 2, 0), (0..4, 2, 1), (1..8, 2, 1)]
+    {
+        let mut script = Script::start();
+        let members = script.initial_members.clone();
+        members[ownerless_slots.clone()].iter().for_each(|&member| script.set_owner_connected(member, false));
+        let leave_count = request_leaves(&mut script, &members[..1], margin, SlotSet::default());
+        assert_eq!(leave_count, expected_count, "ownerless_slots {ownerless_slots:?}, margin {margin}");
+        members[1..].iter().for_each(|&member| script.set_owner_connected(member, true));
+        assert_eq!(request_leaves(&mut script, &members[..1], margin, SlotSet::default()), 1);
+    }
+}
+
+#[test]
 fn dead_refilling_and_damaged_members_count_as_down() {
     let mut script = Script::start();
     let (writer, initial_members) = (script.writer, script.initial_members.clone());

@@ -170,6 +170,7 @@ impl Member {
                 <= self.now,
             silent_slots: SlotSet::default(),
             is_damaged: self.reduces_margin(),
+            is_owner_disconnected: !self.replication.is_owner_connected(),
         };
         self.send_to_slot(from, reply);
     }

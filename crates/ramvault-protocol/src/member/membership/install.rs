@@ -110,6 +110,10 @@ impl Member {
                 && let Some(joiner) = self.record.get_destination(slot)
             {
                 self.send_backup_record(joiner);
+                if let Some(key) = self.replication.detached_owner().filter(|&key| self.record.is_owner(key))
+                {
+                    self.send(joiner, Body::DetachedOwner(key));
+                }
             }
         }
         // The owner waits for this record, and its predecessor should stop.

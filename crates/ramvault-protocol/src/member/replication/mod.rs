@@ -114,7 +114,7 @@ impl Replication {
 }
 
 impl Member {
-    /// Tells the member whether the owner in its record has a session. Members only report it to signers.
+    /// Tells the member whether the owner in its record has a session.
     pub fn set_owner_connected(&mut self, is_connected: bool) {
         self.replication.is_owner_connected = is_connected;
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::member::{Member, Role};
-use crate::{Lease, SlotSet, Timestamp};
+use crate::{Lease, Slot, SlotSet, Timestamp};
 
 /// A host repeats its request every second, and withdraws it by stopping.
 const LEAVE_LIFETIME: Duration = Duration::from_secs(3);
@@ -27,6 +27,8 @@ pub(super) struct LeaveRequest {
     leaving_slots: SlotSet,
     /// Whether the member stays unless a successor takes its slot in the same record.
     needs_successor: bool,
+    /// The peers whose last `ProbeReply` had no session with the owner.
+    ownerless_slots: SlotSet,
     lease: Lease,
     refusal: Option<LeaveRefusal>,
 }
@@ -67,6 +69,7 @@ impl Member {
             required_count: self.geometry.read_quorum() + usize::from(margin),
             leaving_slots: co_leaving_slots.union([self.slot].into_iter().collect()),
             needs_successor,
+            ownerless_slots: previous.as_ref().map(|request| request.ownerless_slots).unwrap_or_default(),
             lease: Lease::new(self.now, LEAVE_LIFETIME),
             refusal: previous.as_ref().and_then(|request| request.refusal),
         });
@@ -133,12 +136,30 @@ impl Member {
         }
     }
 
+    pub(super) fn record_owner_session(&mut self, slot: Slot, is_owner_disconnected: bool) {
+        let Some(LeaveRequest { ownerless_slots, .. }) = &mut self.seal.reasons.leave else { return };
+        let others = ownerless_slots.iter().filter(|&other| other != slot);
+        *ownerless_slots = others.chain(is_owner_disconnected.then_some(slot)).collect();
+    }
+
+    /// Returns the peers that do not count toward the margin, because the owner's quorum cannot include them. A leave
+    /// costs the owner nothing if a successor takes the slot, or if the owner lacks this member or most of the others.
+    fn list_ownerless_slots(&self, request: &LeaveRequest) -> SlotSet {
+        let is_needed_by_owner = !self.can_hand_over()
+            && self.may_vacate_slot()
+            && self.replication.is_owner_connected()
+            && request.ownerless_slots.len() < self.geometry.majority_quorum();
+        if is_needed_by_owner { request.ownerless_slots } else { SlotSet::default() }
+    }
+
     /// Returns a refusal if this member asks to leave, and `undamaged_voters` lack the margin.
     pub(super) fn find_leave_refusal(&self, undamaged_voters: SlotSet) -> Option<LeaveRefusal> {
-        let &LeaveRequest { required_count, leaving_slots, .. } = self.seal.reasons.leave.as_ref()?;
+        let request @ &LeaveRequest { required_count, leaving_slots, .. } =
+            self.seal.reasons.leave.as_ref()?;
         let voters =
             self.get_checked_slots().map_or(undamaged_voters, |slots| slots.intersection(undamaged_voters));
-        let voter_count = voters.difference(leaving_slots).len();
+        let voter_count =
+            voters.difference(leaving_slots).difference(self.list_ownerless_slots(request)).len();
         (voter_count < required_count).then_some(LeaveRefusal { voter_count, required_count })
     }
 

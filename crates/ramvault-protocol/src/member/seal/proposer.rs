@@ -277,6 +277,9 @@ impl Member {
     }
 
     pub(in crate::member) fn handle_proposal_reply(&mut self, from: Slot, reply: Body) {
+        if let Body::ProbeReply { is_owner_disconnected, .. } = reply {
+            self.record_owner_session(from, is_owner_disconnected);
+        }
         let Some(proposal) =
             self.seal.proposer.proposal.as_mut().filter(|proposal| !proposal.answered.contains(from))
         else {
