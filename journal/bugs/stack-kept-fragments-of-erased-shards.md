@@ -20,7 +20,9 @@ A model tester found fragments of 32 bytes in the signer, in 5 of 12 scans after
 
 On x86-64 the wipe now clears those registers first. The signer's volume, home and sender threads wipe before they sleep, and every 1 ms while they poll. `wait_erased` does not wait for that.
 
-**Cost.** One fill of 64 KiB per sleep, and that much resident stack per thread.
+The tester's script then found fragments in 0 of 23 scans of the signer, against 6 of 23 before.
+
+**Cost.** One fill of 64 KiB per sleep, and that much resident stack per thread. Its effect on latency was not measured.
 
 **Tests.** `the_wipe_of_an_iteration_clears_the_vector_registers` and `a_sleeping_thread_has_wiped_the_frames_of_its_jobs`.
 
