@@ -26,6 +26,13 @@ impl<C> VolumeState<C> {
         self.delay_meter.input_delay = delay;
     }
 
+    /// Call for a call that has waited for this thread until its deadline. If all do, no other sample ends that backlog.
+    pub fn record_expired_input(&mut self, now: Timestamp, weight: usize) {
+        self.advance_clock(now);
+        let open_weight = self.delay_meter.input_count + self.scheduler.get_open_weight();
+        self.delay_meter.record_sample(self.delay_meter.get_min_latency(), open_weight, weight);
+    }
+
     /// Call after each batch of inputs, and check each new call against the result. `open_count` is a weight, and
     /// includes the calls that wait for this thread.
     pub fn update_delay_estimate(&mut self, open_count: usize) -> DelayEstimate {

@@ -218,11 +218,15 @@ impl Owner {
     pub fn apply_input(&mut self, now: Timestamp, input: Input) {
         match input {
             Input::Call { call, submit_time, deadline } => {
-                self.admitted_count += self.driver.compute_weight(&call);
+                let weight = self.driver.compute_weight(&call);
+                self.admitted_count += weight;
                 self.volume.record_input_delay(now.saturating_sub(submit_time));
                 if self.is_closing() {
                     self.deliveries.next.answers.push(call.create_refusal(Error::Closed));
                 } else if let Err(error) = self.volume.check_deadline(now, deadline) {
+                    if deadline > Some(submit_time) {
+                        self.volume.record_expired_input(now, weight);
+                    }
                     self.refuse_call(call, error.into());
                 } else {
                     self.start_call(now, call, submit_time, deadline);

@@ -309,6 +309,38 @@ fn a_call_that_a_pause_has_held_keeps_its_timeout() {
 }
 
 #[test]
+fn calls_that_all_expire_in_the_mailbox_make_the_callers_refuse() {
+    use super::call::{Call, Input};
+
+    const QUEUED_COUNT: usize = 30_000;
+    let check_refusal = || {
+        let (sender, _inputs) = create_mailbox(Arc::new(Event::default()).create_wake_function());
+        let layout = VolumeLayout::new(4, 1, 4, BODY_BYTES, [0; 16]).unwrap();
+        let config = VolumeConfig::default();
+        let driver = Arc::new(Driver::new(config.max_open_operations, sender));
+        let volume = VolumeState::new(layout, config, Timestamp::ZERO);
+        let (mut owner, _attach) = Owner::new(driver, volume, Duration::ZERO);
+        let (input_delay, timeout) = (Duration::from_millis(300), Duration::from_millis(50));
+        let mut result = Ok(());
+        for iteration in 0..10 {
+            let submit_time = Duration::from_millis(2) * iteration;
+            let now = submit_time + input_delay;
+            for _ in 0..200 {
+                let call =
+                    Call::Operation(Ok(Operation::Read { sector: 0 }), futures_channel::oneshot::channel().0);
+                owner.apply_input(
+                    now,
+                    Input::Call { call, submit_time, deadline: Some(submit_time + timeout) },
+                );
+            }
+            result = owner.volume.update_delay_estimate(QUEUED_COUNT).check_call(now, QUEUED_COUNT, timeout);
+        }
+        assert!(matches!(result, Err(Overload::Deadline { .. })), "{result:?}");
+    };
+    shuttle::check_random(check_refusal, 1);
+}
+
+#[test]
 fn an_erasure_reaches_the_successor_only_after_the_wipe_of_the_old_volume() {
     use super::call::{Call, Input, Request};
     use super::cutover::MigrationInput;
