@@ -31,6 +31,8 @@ Six vCPUs of a machine with a load of over 100, for 13 hosts and the signer; 8 h
 
 The starved enclaves limited these runs, so the first row did not show the collapse. With the deadline, the closed loop had a latency of 170 ms, which no admitted call may have.
 
+A later run at ten times the load kept 118% of hot single updates, 96% of cold reads, 102% and 90% of cold updates of 8 and 64 sectors, and 95% of `write_batch`, within 1.1 GB. The case with the deadline kept 71%.
+
 **Cost.** More than 1,024 open batches of 64 sectors are refused, where 16,384 were admitted.
 
 **Tests.** `a_batch_counts_toward_max_open_operations_by_its_sectors`, `an_update_above_the_write_limit_is_refused_before_its_function_runs`, `an_overload_of_cold_batches_keeps_its_goodput`, `the_batches_of_a_silent_home_leave_sectors_for_the_other_homes` and `a_batch_gets_its_reserved_lines_behind_many_waiters_of_a_silent_home`.

@@ -295,6 +295,25 @@ fn an_overload_recovers_from_a_backlog_in_which_every_call_misses_its_deadline()
     assert!(tally.success_count >= 9_000, "{tally:?}");
 }
 
+/// Open: `journal/bugs/calls-expired-in-the-mailbox.md`. The stalls stand for the scheduling delays of busy CPUs.
+#[test]
+#[should_panic(expected = "deadlines cost over a tenth of the goodput")]
+fn an_overload_with_deadlines_keeps_its_goodput_between_short_stalls() {
+    let [expected_count, count] = [None, DEADLINE].map(|timeout| {
+        let mut load = Load::start(20_000, MILLISECOND);
+        load.run(200_000, timeout, Duration::from_secs(1));
+        let run_period = |_| {
+            load.stall_link(60 * MILLISECOND);
+            load.run(200_000, timeout, 200 * MILLISECOND).success_count
+        };
+        (0..10).map(run_period).sum::<u32>()
+    });
+    assert!(
+        count * 10 >= expected_count * 9,
+        "deadlines cost over a tenth of the goodput: {count} of {expected_count}"
+    );
+}
+
 #[test]
 fn a_long_round_trip_is_no_backlog() {
     let mut load = Load::start(50_000, 20 * MILLISECOND);
