@@ -16,6 +16,8 @@
 - A candidate of any release already votes at once if a record lists it and it has sent no `Join`.
 - The old rule was meant to limit the cost of a machine that dies with several candidates. It only narrowed a window: the same death just after the last swap cost as much, and the domain limit bounds both.
 
+**Result.** At a quarter of that load and bandwidth, on 4 shared CPUs, three reboots took 4 or 5 seals each, and 2,704 of 255,119 calls failed. They now take 1 or 2, and none failed. That is one run each.
+
 **Cost.** A swap comes up to 1 s later beside a slower candidate. A member that a `Join` replaces in the same record as a swap also waits for the blocking quorum before it exits.
 
 **Tests.** `the_candidates_of_a_rebooted_zone_share_their_seals`, `a_ready_candidate_waits_briefly_for_one_that_is_still_filling`, `each_incumbent_stays_until_a_record_with_three_swaps_would_survive_three_crashes`, `each_incumbent_of_another_release_is_swapped_by_its_own_record` and `the_standbys_of_one_record_share_the_capacity_of_their_domain`.
