@@ -39,7 +39,7 @@ A host that receives ranges without samples now halves its window, so one leads.
 It is now also limited to what 3 GB/s hold during the lowest recent latency, less a range's CPU time, and that limit is at least the earlier 24.
 The first version took the lowest latency ever. The machines' traces had samples of 0.4 to 2 ms, probably replies to a request of an earlier segment, so that minimum now rises with each sample.
 
-**Wrong guess: that a smallest window of 4 is enough.** At 10 Mbit/s it left most decoders' links idle: 27 s against 19.5. It is 2 for each parallel array again.
+**Wrong guess: that a smallest window of 4 is enough.** At 10 Mbit/s it left most decoders' links idle: 27 s against 19.5. It is 2 for each parallel array again, [unless ranges take over 0.5 s](bugs/slow-voter-decodes-its-full-share.md).
 
 **Wrong guess: that a host's share could scale each range's cost.** The share changes as standbys start, and a window that had grown on few ranges then opened 512 at once.
 Three dead hosts healed at 20 ms with a p99 of 780 and 930 ms. With the window in plain ranges it was 300 ms, and took 11 s; the fixed budget had 165 ms and 15 s.

@@ -1,4 +1,4 @@
-# Retries of a refill filled slow links
+# Retries of a refill filled slow links (partly open)
 
 **Found by** a model tester of the core, on real processes.
 
@@ -65,3 +65,17 @@ A longer stagger also delays every seal after an outage. Yielding to a lower slo
 **Cost.** After an outage, a seal starts one round trip later. A voter that picks a dead peer waits for its next retry, while the other voters pick other peers.
 
 **Test.** `a_join_on_a_slow_link_costs_each_voter_at_most_two_probes_per_peer`.
+
+## What remains on a shared link
+
+Seven hosts and the signer share 10 Mbit/s with a queue of 50 ms. One host's enclaves are killed, with 8 homes, 8,192 sectors and 2 calls per second. Each figure is one run of 40 s on shared CPUs.
+
+| build | failed calls |
+|---|---|
+| before | 80 of 86 |
+| fewer probes | 14 of 85; 37 of 81 |
+| and [a smaller window](slow-voter-decodes-its-full-share.md), with an earlier threshold | 4 of 86; 61 of 85 |
+
+**Open.** Every run failed calls in its first 10 s. In one with packet counters, the survivors' traffic filled the link: small packets for 3 s, while nine arrays sealed at once, and then large ones.
+A probable part is that the budget takes each delayed joiner for stalled, and opens further arrays beyond its window. Charging them was not built, because [arrays without a quorum then hold back the others](#the-collapse-at-2-mbits).
+`stalled_joiners_stay_within_the_window_of_a_slow_link` is expected to fail.

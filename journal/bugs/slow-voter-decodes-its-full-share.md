@@ -1,4 +1,4 @@
-# A slow voter decodes its full share of a refill
+# A slow voter decodes its full share of a refill (partly open)
 
 **Found by** a model tester, on real processes. Release 0.4.0 has it too.
 
@@ -17,8 +17,14 @@ With 10 voters, every commit needs that one.
 | 13 hosts, 100,000 sectors, 500 calls/s, one survivor at 20 Mbit/s, on 4 shared CPUs | failed calls | longest time without a success | refill |
 |---|--:|--:|--:|
 | before | 8,222 of 40,906 | 20 s | 80 s |
-| after | 68 of 43,528 | 2.2 s | 84 s |
+| with that choice, two runs | 68 of 43,528; 1,599 of 49,804 | 2.2 s; 4.7 s | 84 s; 92 s |
+| and the smaller window with two earlier thresholds, three runs | none | at most 1.0 s | 47 to 62 s |
+| with the final threshold, four runs, two at a time | 0 to 1,163, at most 2.4% | at most 2.0 s | 58 to 88 s |
 
-**What remains.** With 10 voters the slow one must send its shard of every sector, so its link still sets the refill's rate. Each array measures its decoders anew.
+**A second cause** was the host's smallest window. Three hosts opened 8 ranges each at once, and every one needs the slow voter's shard.
+The window now starts at 2 ranges, and falls below 8 while ranges take over 0.5 s, and 0.25 s above their lowest latency. That costs a fast refill two more round trips at its start.
+A threshold of twice the lowest latency let the queue creep up in the model, because that minimum rises with a standing queue. The model's mean queue is now 1.1 s, where 1 s was the aim.
 
-**Test.** `a_voter_with_a_slow_link_decodes_less_than_half_of_its_share`.
+**What remains.** In the one failing run whose errors were kept, calls were refused as `Overloaded` while the cache array refilled. With 10 voters the slow one must send its shard of every sector, so its link still sets the refill's rate. Each array measures its decoders anew. Under load its inbound link also stayed nearly full, probably with its catch-up in the cache array; that was not traced.
+
+**Tests.** `a_voter_with_a_slow_link_decodes_less_than_half_of_its_share`, `a_slow_link_halves_the_queue_of_the_smallest_flow_window` and `a_long_round_trip_is_no_slow_link`.

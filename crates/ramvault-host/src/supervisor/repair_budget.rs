@@ -22,6 +22,9 @@ const MAX_RANGE_COUNT: usize = 512;
 const MIN_ARRAY_RANGE_COUNT: u32 = 2;
 /// The lowest latency rises by this fraction with each sample, because a reply to an earlier request looks too fast.
 const MIN_LATENCY_GROWTH_DIVISOR: u32 = 256;
+/// A tenth of a call's timeout. A range that takes longer, and half of this above the lowest latency, has queued on a
+/// slow link.
+const MAX_RANGE_LATENCY: Duration = Duration::from_millis(500);
 /// Half of a decoder's first timeout.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// The ranges that keep the voters' CPUs busy on a path without delay. It is also the budget beside a joiner
@@ -224,6 +227,8 @@ struct RepairWindow {
     min_size: usize,
     /// The lowest of the last few hundred samples.
     min_latency: Duration,
+    /// Limits the window on a link so slow that even the smallest `flow` would queue for seconds, and make calls time out.
+    slow_link_size: usize,
 }
 
 impl RepairWindow {
@@ -235,12 +240,24 @@ impl RepairWindow {
             max_size: MAX_RANGE_COUNT,
             max_queue_delay: MAX_QUEUE_DELAY,
         };
-        Self { flow: FlowWindow::new(limits), min_size, min_latency: Duration::MAX }
+        Self {
+            flow: FlowWindow::new(limits),
+            min_size,
+            min_latency: Duration::MAX,
+            slow_link_size: MIN_ARRAY_RANGE_COUNT as usize,
+        }
     }
 
     fn record_delivery(&mut self, now: Timestamp, delivery_time: Timestamp, latency: Duration, size: usize) {
         self.min_latency =
             self.min_latency.saturating_add(self.min_latency / MIN_LATENCY_GROWTH_DIVISOR).min(latency);
+        let slow_link_size = if latency < MAX_RANGE_LATENCY.max(self.min_latency + MAX_RANGE_LATENCY / 2) {
+            self.slow_link_size + size
+        } else {
+            // A single late range leaves the size of `flow`.
+            (self.slow_link_size / 2).min(self.flow.get_size())
+        };
+        self.slow_link_size = slow_link_size.clamp(MIN_ARRAY_RANGE_COUNT as usize, 2 * MAX_RANGE_COUNT);
         // A queue that is shorter than the host's own reaction time is no congestion.
         self.flow.record_past_delivery(now, delivery_time, latency.max(MIN_STATUS_INTERVAL), size);
     }
@@ -262,7 +279,7 @@ impl RepairWindow {
             return scale_size(LOCAL_RANGE_COUNT);
         }
         scale_size((path_size as usize).clamp(LOCAL_RANGE_COUNT, MAX_RANGE_COUNT))
-            .min(self.flow.get_size() as u32)
+            .min(self.flow.get_size().min(self.slow_link_size) as u32)
     }
 }
 

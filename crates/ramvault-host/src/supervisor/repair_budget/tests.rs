@@ -131,6 +131,33 @@ fn the_budget_fills_a_link_with_a_short_queue() {
     }
 }
 
+/// A joiner gets a tenth of a shared link of 10 Mbit/s, because its decoders gather the other nine shards.
+#[test]
+fn a_slow_link_halves_the_queue_of_the_smallest_flow_window() {
+    let (seconds, queue_time) = simulate_refill(Duration::from_millis(2), 0.125);
+    // A range takes 0.44 s, so the last of 8 would wait for 3.1 s.
+    assert!(queue_time <= Duration::from_millis(1550), "queue_time {queue_time:?}");
+    assert!(TABLE_MEGABYTES / seconds >= 0.9 * 0.125, "{seconds:.0} s");
+}
+
+#[test]
+fn a_long_round_trip_is_no_slow_link() {
+    let megabytes_per_second = TABLE_MEGABYTES / simulate_refill(Duration::from_millis(400), 500.0).0;
+    assert!(megabytes_per_second >= 15.0, "the budget limits the refill to {megabytes_per_second:.1} MB/s");
+}
+
+/// Open bug: journal/bugs/refill-retries-filled-slow-links.md. A full link delays every first range.
+#[test]
+#[should_panic(expected = "stalled joiners exceed the window")]
+fn stalled_joiners_stay_within_the_window_of_a_slow_link() {
+    let create_stalled = |array| WaitingJoiner { idle_time: 4 * STALL_TIMEOUT, ..create_candidate(array, 1) };
+    let range_count: u32 = list_limits((0..8).map(create_stalled), MIN_ARRAY_RANGE_COUNT).iter().sum();
+    assert!(
+        range_count <= 2 * MIN_ARRAY_RANGE_COUNT,
+        "stalled joiners exceed the window: {range_count} ranges"
+    );
+}
+
 /// Gives `window` one sample per millisecond for 2 s from `start_time`, and returns the time of the last.
 fn record_samples(window: &mut RepairWindow, start_time: Timestamp, latency: Duration) -> Timestamp {
     let times = (1..=2000).map(|time_ms| start_time + latency + Duration::from_millis(time_ms));
