@@ -94,7 +94,8 @@ impl Cluster {
         self.publish_layout(self.get_layout(), status);
         let (addition, status) = self.plan_with_standbys(options, certificate)?;
         let (base, hosts) = (self.get_layout(), &self.hosts);
-        choose_added_build(&base, &status, Some(certificate)).context(CONFLICT_MESSAGE)?;
+        choose_added_build(&base, &status, Some(certificate), options.import_source.is_some())
+            .context(CONFLICT_MESSAGE)?;
         let enclaves = self.list_planned_enclaves(&base, &addition);
         let new_counts = count_new_enclaves(&enclaves);
         let has_base = |host: &HostConfig| has_generation(&status, &host.name, base.generation);
@@ -328,7 +329,8 @@ fn check_deployment(
 ) -> Result<ReleaseCertificate> {
     check_host_releases(&status.hosts, "create --hosts-from")?;
     status.check_machines()?;
-    let certificate = choose_added_build(layout, status, build.map(Build::certificate))?;
+    let certificate =
+        choose_added_build(layout, status, build.map(Build::certificate), options.import_source.is_some())?;
     ensure!(
         layout.is_shared() || options.members_per_enclave == Some(NonZeroUsize::MIN),
         "each member of the deployment has its own enclave; run `ramvault convert` first, or pass \

@@ -4,22 +4,28 @@ use anyhow::{Context, Result, ensure};
 use ramvault_channel::ReleaseCertificate;
 
 use super::upgrade::list_unupgradable_arrays;
-use crate::{ClusterStatus, Layout};
+use crate::{ArrayState, ClusterStatus, Layout};
 
 /// Returns the build that every member runs. `requested` is that of `--enclave`.
 ///
 /// No upgrade can finish beside a lost array, and its readable sectors need a new volume. So those arrays do not
 /// count. If no other is left, the oldest build is the default, because the newer one may have caused the loss.
+///
+/// Dead machines leave an array only unavailable, and stop the upgrade of all others. `is_replacement`, for the target
+/// of a migration or restore, is the operator's word that they will not return.
 pub(super) fn choose_added_build(
     layout: &Layout,
     status: &ClusterStatus,
     requested: Option<&ReleaseCertificate>,
+    is_replacement: bool,
 ) -> Result<ReleaseCertificate> {
     let stuck_arrays = list_unupgradable_arrays(layout, status);
     let (stuck, mut members): (Vec<_>, Vec<_>) =
         layout.iter_members().partition(|(id, _)| stuck_arrays.contains(&id.array));
-    let has_one_build = !members.is_empty();
-    if !has_one_build {
+    let is_upgrade_blocked =
+        is_replacement && status.arrays.iter().any(|array| array.state == ArrayState::Unavailable);
+    let has_one_build = !members.is_empty() && !is_upgrade_blocked;
+    if members.is_empty() {
         members = stuck;
     }
     let certificates = members.iter().map(|(_, planned)| &planned.certificate);
@@ -40,7 +46,7 @@ pub(super) fn choose_added_build(
     // A new array admits no build below its own, so it would end the revert of all volumes.
     let min_release = status.iter_members().map(|member| member.report.min_release).max().unwrap_or(0);
     ensure!(
-        min_release >= certificate.release || !stuck_arrays.is_empty(),
+        min_release >= certificate.release || !stuck_arrays.is_empty() || is_upgrade_blocked,
         "the deployment runs release {} and can still revert to {min_release}, which a new volume would end; run \
          `ramvault upgrade` first, without --keep-min-release",
         certificate.release
@@ -56,11 +62,25 @@ pub(super) fn choose_added_build(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ArrayState;
     use crate::status::fixtures::{create_deployment, create_layout, create_status, create_voters};
 
     /// Gives the next release to the first `counts[array]` slots. Array 1 is lost if `is_lost`.
     fn choose_release(counts: [usize; 3], is_lost: bool, is_shared: bool) -> Result<u32> {
+        choose_release_beside(
+            if is_lost { ArrayState::Lost } else { ArrayState::Healthy },
+            counts,
+            is_shared,
+            false,
+        )
+    }
+
+    /// Array 1 has `state`.
+    fn choose_release_beside(
+        state: ArrayState,
+        counts: [usize; 3],
+        is_shared: bool,
+        is_replacement: bool,
+    ) -> Result<u32> {
         let (deployment, mut layout) = (create_deployment(13), create_layout());
         let first_release = layout.arrays[0].members[0].certificate.release;
         let addresses = Vec::from_iter(layout.arrays[0].members.iter().map(|member| member.address));
@@ -73,10 +93,8 @@ mod tests {
         for member in status.arrays.iter_mut().flat_map(|array| &mut array.members) {
             member.report.min_release = first_release;
         }
-        if is_lost {
-            status.arrays[1].state = ArrayState::Lost;
-        }
-        Ok(choose_added_build(&layout, &status, None)?.release - first_release)
+        status.arrays[1].state = state;
+        Ok(choose_added_build(&layout, &status, None, is_replacement)?.release - first_release)
     }
 
     #[test]
@@ -86,6 +104,18 @@ mod tests {
         for (counts, is_lost) in [([13, 7, 13], false), ([7, 7, 13], true)] {
             let error = choose_release(counts, is_lost, false).unwrap_err();
             assert!(error.to_string().contains("finish `ramvault upgrade` first"), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_volume_can_replace_one_whose_machines_died_during_an_upgrade() {
+        for (counts, expected) in [([13; 3], 1), ([7; 3], 0)] {
+            assert_eq!(
+                choose_release_beside(ArrayState::Unavailable, counts, false, true).unwrap(),
+                expected
+            );
+            assert!(choose_release_beside(ArrayState::Unavailable, counts, false, false).is_err());
+            assert!(choose_release_beside(ArrayState::Degraded, counts, false, true).is_err());
         }
     }
 
