@@ -13,7 +13,7 @@ So spare pressure and a timeout [permit nothing](spare-pressure-vacated-live-mem
 
 ## Fix
 
-A daemon saves its members' keys in `boot.json`, with the kernel's boot id and a digest of the machine's identifiers: its permanent MAC addresses, its DMI UUID if that is readable, and `/etc/machine-id`.
+A daemon saves its voters' keys in `boot.json`, with the kernel's boot id and a digest of the machine's identifiers: its permanent MAC addresses, its DMI UUID if that is readable, and `/etc/machine-id`.
 The same identifiers with another boot id mean that those members' memory is gone. A candidate then also sends a `Join` for such a member, if its array has a reduced reserve.
 
 | case | effect |
@@ -30,7 +30,9 @@ Treating these members as dead everywhere would also end the stall of [three reb
 
 **Result.** 14 hosts, 16 homes, 1.2 million sectors, 5,000 updates/s and a round trip of 20 ms, on 4 shared CPUs, one run each: 16,048 calls failed before, and none after.
 
-**Cost.** A `Join` ends the fill of a standby for the same slot. A daemon writes the file within 5 s of a member's start, and a reboot in that time still fills first. The enclave must be of this release.
+**The first version also saved joiners.** A model tester showed that a machine which reboots during each refill then joined every time, and ended every standby's fill. Now only the first boot joins, and a standby heals the slot after that.
+
+**Cost.** That `Join` ends the fill of a standby for the same slot. After a second reboot during the refill, writes can pause until a swap. A daemon writes the file within 5 s of a member's first vote, and a reboot in that time still fills first. The enclave must be of this release.
 
 **Tests.** `the_fill_after_a_reboot_pauses_no_write_at_a_reduced_spare_limit`, `a_rebooted_host_joins_before_its_fill_at_a_reduced_spare_limit`, `only_another_boot_of_the_same_machine_has_rebooted_members`, the two `a_copy_of_a_machine_removes_no` tests, and `reboots_without_a_read_quorum_report_no_blank_member`. The sweep gives every second rebooted slot this evidence.
 

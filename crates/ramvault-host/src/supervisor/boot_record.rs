@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use ramvault_protocol::NodeKey;
+use ramvault_protocol::{NodeKey, Role};
 use serde::{Deserialize, Serialize};
 
 use super::{HostedMember, Supervisor};
@@ -61,7 +61,7 @@ impl BootRecord {
         load_json(&self.path).into_iter().filter(is_earlier_boot).flat_map(|saved| saved.members).collect()
     }
 
-    /// Keeps the file while no member runs, so that a daemon that has started none leaves it to the next.
+    /// Keeps the file while no member votes, so that a daemon that has started none leaves it to the next.
     fn save_members(&mut self, members: Vec<(SlotId, Vec<NodeKey>)>) -> Result<()> {
         if !members.is_empty() && members != self.file.members {
             let file = BootFile { members, ..self.file.clone() };
@@ -72,12 +72,18 @@ impl BootRecord {
     }
 }
 
+/// Omits a joiner. A machine that reboots during each refill would otherwise join every time, and end each standby's fill.
+fn find_voter_key(member: &HostedMember) -> Option<NodeKey> {
+    let is_voter = member.read_last_status(|status| status.member.role == Role::Voter)?;
+    member.get_key().filter(|_| is_voter)
+}
+
 impl Supervisor {
     /// A member that the file misses is replaced after a prefill, as without the file.
     pub(crate) fn save_boot_record(&self) {
         let Some(record) = &self.boot_record else { return };
         let members = (self.shared.table.lock().slots.values())
-            .map(|slot| (slot.id, Vec::from_iter(slot.members.iter().filter_map(HostedMember::get_key))))
+            .map(|slot| (slot.id, Vec::from_iter(slot.members.iter().filter_map(find_voter_key))))
             .filter(|(_, keys)| !keys.is_empty())
             .collect();
         if let Err(error) = record.lock().save_members(members) {

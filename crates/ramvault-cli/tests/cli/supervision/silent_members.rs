@@ -356,6 +356,23 @@ fn a_rebooted_host_joins_before_its_fill_at_a_reduced_spare_limit() {
     });
     (100..164).for_each(|sector| _ = volume.write(sector, b"value").wait().unwrap());
     drop(volume);
+    // The home's joiners are saved only once they vote, or a boot loop would end every standby's fill.
+    let mut saved_slots = Vec::new();
+    wait_until("the host has saved the members of its second boot", || {
+        let file: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        let ids = file["members"].as_array().unwrap().iter().map(|entry| &entry[0]);
+        saved_slots =
+            ids.filter(|id| id["array"] == 0).map(|id| id["slot"].as_u64().unwrap() as usize).collect();
+        file["boot_id"] == "second-boot"
+    });
+    let status = cluster.get_status();
+    for slot in saved_slots {
+        assert_ne!(
+            status.arrays[0].members[slot].report.state,
+            MemberState::Refilling,
+            "slot {slot} is saved"
+        );
+    }
     cluster.wait_until_healthy();
     cluster.assert_marker();
 }
