@@ -17,6 +17,8 @@ const WINDOW_DURATION: Duration = Duration::from_millis(250);
 const WAITER_MARGIN_FACTOR: u32 = 3;
 /// A write that has been open for this many windows is stalled.
 const STALL_FACTOR: u32 = 4;
+/// An array that has committed nothing for a window still takes this many sectors.
+const MIN_SILENT_SECTORS: usize = 128;
 /// The time constant of the commit rate.
 const RATE_DURATION: Duration = Duration::from_millis(100);
 
@@ -75,6 +77,13 @@ impl<C> VolumeState<C> {
     fn is_write_window_full(&self, array: usize) -> bool {
         let (state, window) = (&self.arrays[array], &self.write_window);
         if Cap::OpenWrites.mark_if(state.open_caller_write_count >= self.config.max_open_writes) {
+            return true;
+        }
+        // A link that has become slow can first commit nothing for seconds.
+        if state.open_caller_write_count >= MIN_SILENT_SECTORS
+            && state.get_oldest_write_age(self.now).min(self.now - state.last_commit.time)
+                > state.get_window_duration()
+        {
             return true;
         }
         if !state.is_slow() || state.open_caller_write_count == 0 {

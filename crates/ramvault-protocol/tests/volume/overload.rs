@@ -390,6 +390,16 @@ fn a_lasting_slowdown_is_refused_like_an_overload() {
 }
 
 #[test]
+fn a_slowdown_that_begins_with_a_stall_leaves_few_outcomes_unknown() {
+    let mut load = Load::start(20_000, MILLISECOND);
+    load.run(4_000, None, Duration::from_secs(5));
+    load.service_time = Duration::from_secs(1) / 600;
+    load.stall_link(Duration::from_secs(2));
+    let tally = load.run(4_000, None, Duration::from_secs(12));
+    assert!(tally.success_count >= 5_700 && tally.unknown_count * 1_000 < tally.success_count, "{tally:?}");
+}
+
+#[test]
 fn a_round_trip_that_has_grown_refuses_no_call_also_beside_a_silent_home() {
     for (round_trip_ms, silent_arrays) in [(120, 0..0), (400, 0..0), (120, 0..1), (400, 0..1)] {
         // The silent home's calls share no sector with the others.
