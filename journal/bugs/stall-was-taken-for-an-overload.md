@@ -42,3 +42,20 @@ The same test now has stalls of 1.2 and 2.5 s at 20,000 calls/s. `a_lasting_slow
 
 **Cost.** In a lasting slowdown, the calls of the first 3 s are admitted, and most fail without effect after 4 to 5 s. That test therefore bounds late failures from its 20th second, and no longer from its first.
 In a lasting overload without deadlines, the queue is four times as long, and its bodies take up to 512 MiB. Give calls a deadline, or lower `max_open_operations`, to keep it short.
+
+## On real processes, and what stays open
+
+With all enclaves paused for 1.8 s at 12,000 updates/s, the old signer refused 5,453 calls, and the new one none in two runs.
+
+A link that fell from 1,000 to 20 Mbit/s at 3,000 updates/s still gave unknown outcomes, within the next 12 s:
+
+| signer | unknown outcomes, in each run |
+|---|---|
+| before the write window | 6,829 |
+| with it | 10,195 |
+| **and an array that commits nothing for a window takes only 128 sectors** | 12,455 and 1,788 |
+| that, with a commit rate averaged over the round trip too, and the fastest call as the first round trip | 3,046. Not kept, because late failures persisted in virtual time |
+
+The third row's rule ends the case of a slowdown that begins with a stall in virtual time (`a_slowdown_that_begins_with_a_stall_leaves_few_outcomes_unknown`).
+A trace of the real link showed commits in bursts, up to 3.7 s apart. The window took one such latency for the round trip, scaled a burst by it, and sent 1,000 writes at once. An idle home's first commit, of 9 s, became its round trip too.
+Writes that were sent before the first slow commit cannot be held back at all. `a_slowdown_by_a_factor_of_50_leaves_no_outcome_unknown` shows that, and is expected to fail.

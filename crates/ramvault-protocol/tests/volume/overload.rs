@@ -399,6 +399,17 @@ fn a_slowdown_that_begins_with_a_stall_leaves_few_outcomes_unknown() {
     assert!(tally.success_count >= 5_700 && tally.unknown_count * 1_000 < tally.success_count, "{tally:?}");
 }
 
+/// Open: `journal/bugs/stall-was-taken-for-an-overload.md`.
+#[test]
+#[should_panic(expected = "writes were sent that the link could not commit in time")]
+fn a_slowdown_by_a_factor_of_50_leaves_no_outcome_unknown() {
+    let mut load = Load::start(20_000, MILLISECOND);
+    load.run(4_000, None, Duration::from_secs(5));
+    load.service_time = Duration::from_secs(1) / 80;
+    let tally = load.run(4_000, None, Duration::from_secs(10));
+    assert!(tally.unknown_count == 0, "writes were sent that the link could not commit in time: {tally:?}");
+}
+
 #[test]
 fn a_round_trip_that_has_grown_refuses_no_call_also_beside_a_silent_home() {
     for (round_trip_ms, silent_arrays) in [(120, 0..0), (400, 0..0), (120, 0..1), (400, 0..1)] {
