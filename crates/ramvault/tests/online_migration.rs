@@ -277,7 +277,15 @@ fn only_a_migration_to_the_same_target_covers_the_copy_of_a_failed_one() {
             volume.wait_erased(1, version)
         });
         result.unwrap();
-        assert_eq!(erasure.wait(), if is_same_target { Ok(()) } else { create_refusal(&target) });
+        let expected = if is_same_target { Ok(()) } else { create_refusal(&target) };
+        assert_eq!(erasure.wait(), expected);
+        assert_eq!(
+            volume.wait_erased(1, version).wait(),
+            expected,
+            "the new volume forgot the failed target"
+        );
+        volume.abandon_migration(target.credential.compute_volume_id()).wait().unwrap();
+        assert_eq!(volume.wait_erased(1, version).wait(), Ok(()));
     }
 }
 

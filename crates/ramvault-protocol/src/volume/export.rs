@@ -17,6 +17,8 @@ pub enum ExportCommand {
     SetTarget(VolumeId),
     /// The caller has erased this target, so `WaitErased` no longer needs it. It needs no `Start`.
     ForgetTarget(VolumeId),
+    /// This target of a failed migration has a copy from the volume's source. It needs no `Start`.
+    InheritTarget(VolumeId),
     /// No earlier attempt has copied a sector, so `WaitErased` skips the target until the first `TakeSectors`.
     ExcludeEarlierCopy,
     /// Returns up to `limit` pending sectors, which stay pending.
@@ -110,12 +112,23 @@ impl<C> VolumeState<C> {
         self.export.as_ref().is_some_and(|export| export.phase != ExportPhase::Serving)
     }
 
+    pub(super) fn is_frozen(&self) -> bool {
+        self.export.as_ref().is_some_and(|export| export.phase == ExportPhase::Frozen)
+    }
+
+    /// Returns the volumes that have a copy which no running export erases.
+    pub fn iter_failed_targets(&self) -> impl Iterator<Item = VolumeId> {
+        let current = self.export.as_ref().and_then(|export| export.target);
+        self.copy_targets.iter().copied().filter(move |&target| Some(target) != current)
+    }
+
     pub(super) fn run_export_command(&mut self, command: ExportCommand) -> Result<Outcome, VolumeError> {
         match (&command, &self.status) {
             (ExportCommand::End, _) => self.end_export(),
             (_, VolumeStatus::Failed(error)) => return Err(error.clone()),
             (ExportCommand::Start, _) => self.start_export()?,
             (ExportCommand::ForgetTarget(target), _) => self.copy_targets.retain(|other| other != target),
+            (&ExportCommand::InheritTarget(target), _) => self.copy_targets.push(target),
             (&ExportCommand::SetRetirementSuspended(is_suspended), _) => {
                 self.lifecycle_change.iter_mut().for_each(|change| change.is_suspended = is_suspended);
             }
@@ -194,6 +207,9 @@ impl<C> VolumeState<C> {
             }
         }
         self.run_woken_operations();
+        if export.phase == ExportPhase::Frozen {
+            self.repeat_fenced_checks();
+        }
         let is_fenced = matches!(self.status, VolumeStatus::Failed(VolumeError::Fenced { .. }));
         if export.phase == ExportPhase::Frozen && !is_fenced {
             self.fail_volume(InvalidArgument::UnfinishedCutover.into());
@@ -213,9 +229,9 @@ impl<C> VolumeState<C> {
 
     /// Fails while a target has a copy that no running export erases.
     pub(super) fn check_copy_targets(&self) -> Result<(), VolumeError> {
-        let current = self.export.as_ref().and_then(|export| export.target);
-        let stale = self.copy_targets.iter().find(|&&target| Some(target) != current);
-        stale.map_or(Ok(()), |&target| Err(VolumeError::Overloaded(Overload::UnfinishedMigration { target })))
+        self.iter_failed_targets()
+            .next()
+            .map_or(Ok(()), |target| Err(VolumeError::Overloaded(Overload::UnfinishedMigration { target })))
     }
 
     pub(super) fn get_pause_deadline(&self) -> Option<Timestamp> {

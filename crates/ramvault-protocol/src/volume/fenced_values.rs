@@ -128,9 +128,12 @@ impl<C> VolumeState<C> {
 
     /// Takes every event of a volume that has failed.
     pub(super) fn handle_fenced_event(&mut self, array: usize, event: ArrayEvent) {
+        let is_in_cutover = self.is_frozen();
         let Some(values) = &mut self.fenced_values else { return };
         let Some(kept) = values.kept_arrays.get_mut(&array) else { return };
         match (event, kept.phase) {
+            // Before the target is active, one loss can still take both volumes.
+            (ArrayEvent::Confirmed { .. } | ArrayEvent::Probed(_), _) if is_in_cutover => {}
             (ArrayEvent::MajoritySealed { .. }, Phase::Probing | Phase::AwaitingOffer) => {
                 kept.phase = Phase::AwaitingOffer
             }
@@ -231,6 +234,20 @@ impl<C> VolumeState<C> {
         }
         arrays.into_iter().for_each(|array| self.release_fenced_array(array));
         copies
+    }
+
+    /// Asks each kept array for a quorum again, because a cutover has ignored its answer.
+    pub(super) fn repeat_fenced_checks(&mut self) {
+        for (&array, kept) in self.fenced_values.iter_mut().flat_map(|values| &mut values.kept_arrays) {
+            match &mut kept.phase {
+                Phase::Confirming { token } => {
+                    *token += 1;
+                    self.commands.push_back((array, ArrayCommand::Confirm { token: *token }));
+                }
+                Phase::Probing => self.commands.push_back((array, ArrayCommand::Probe)),
+                Phase::Restoring { .. } | Phase::AwaitingOffer => {}
+            }
+        }
     }
 
     /// Call once the target of an online migration is active. Each of its arrays has just shown a quorum.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use ramvault_protocol::volume::{Operation, VolumeStatus};
+use ramvault_protocol::volume::{ExportCommand, Operation, VolumeStatus};
 use ramvault_protocol::{Lifecycle, Timestamp};
 
 use super::call::{Call, Input, Request};
@@ -136,6 +136,12 @@ impl Owner {
                 self.release_held_inputs(now);
             }
             MigrationInput::HandOver(successor, sender) => {
+                for target in self.volume.iter_failed_targets() {
+                    drop(
+                        successor
+                            .submit_for_migration(Operation::Export(ExportCommand::InheritTarget(target))),
+                    );
+                }
                 assert!(self.volume.is_holding_calls() && self.driver.successor.set(successor).is_ok());
                 self.cutover.hand_over_sender = Some(sender);
                 self.volume.release_migrated_values();

@@ -9,10 +9,11 @@ use ramvault::{MigrationError, MigrationStep};
 use super::*;
 use crate::backup::get_directory;
 
-/// Calls `interrupt` just before the source's retirement is requested.
+/// Calls `interrupt` at the start of `interrupted_step`.
 fn migrate_with_interruption(
     volume: &Volume,
     target: &TestCluster,
+    interrupted_step: MigrationStep,
     is_retired: &AtomicBool,
     interrupt: impl FnOnce(),
 ) -> Result<(), MigrationError> {
@@ -21,7 +22,7 @@ fn migrate_with_interruption(
     let interrupt = Cell::new(Some(interrupt));
     let report_progress = |step, _, _| {
         is_retired.store(step == MigrationStep::Activate, Relaxed);
-        if step == MigrationStep::Retire {
+        if step == interrupted_step {
             interrupt.take().into_iter().for_each(|interrupt| interrupt());
         }
     };
@@ -44,13 +45,15 @@ fn start_loaded_signer(cluster: &TestCluster) -> Volume {
 #[test]
 fn a_fourth_loss_of_both_volumes_in_a_cutover_loses_no_sector() {
     // Unless the source's cache array is paused, it commits the retirement before the migration fails.
-    for is_cache_paused in [false, true] {
+    for (step, is_cache_paused) in
+        [(MigrationStep::Retire, false), (MigrationStep::Retire, true), (MigrationStep::Activate, false)]
+    {
         let source = TestCluster::start(1, SECTOR_COUNT);
         let (target, volume) = (source.start_target(1, SECTOR_COUNT), start_loaded_signer(&source));
         let ((sender, receiver), is_retired) = (mpsc::channel(), AtomicBool::new(false));
         std::thread::scope(|scope| {
             let migration = scope.spawn(|| {
-                migrate_with_interruption(&volume, &target, &is_retired, || {
+                migrate_with_interruption(&volume, &target, step, &is_retired, || {
                     [&source, &target].into_iter().for_each(crash_home);
                     sender.send(is_cache_paused.then(|| pause_cache_array(&source))).unwrap();
                 })
@@ -74,7 +77,10 @@ fn a_fourth_loss_of_both_volumes_in_a_cutover_loses_no_sector() {
 fn a_source_home_without_a_quorum_holds_neither_the_cutover_nor_the_close_back() {
     let source = TestCluster::start(1, SECTOR_COUNT);
     let (target, volume) = (source.start_target(1, SECTOR_COUNT), start_loaded_signer(&source));
-    migrate_with_interruption(&volume, &target, &AtomicBool::new(false), || crash_home(&source)).unwrap();
+    migrate_with_interruption(&volume, &target, MigrationStep::Retire, &AtomicBool::new(false), || {
+        crash_home(&source)
+    })
+    .unwrap();
     block_on(volume.close()).unwrap();
     assert_no_sector_is_lost(&target.attach());
 }
