@@ -215,7 +215,8 @@ fn declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector() {
 
 #[test]
 fn declare_dead_refuses_to_complete_the_loss_of_a_cache_array() {
-    let arguments = ["--arrays=1", "--sectors=64", "--grace-seconds=1"];
+    // The crashed members must restart within the grace period, or their slots take the standbys that slot 0 needs.
+    let arguments = ["--arrays=1", "--sectors=64", "--grace-seconds=15"];
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
     cluster.write_marker();
     let members = cluster.wait_until_healthy().arrays.remove(1).members;
