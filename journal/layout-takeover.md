@@ -36,7 +36,7 @@ A takeover therefore adds a multiple of a million to the generation. Their layou
 - A takeover can complete a proposal for a generation for which only the declared hosts have decided another. Its next ballot replaces both.
 - A host refuses a layout that lacks a volume of its own. If the declared hosts have added or erased a volume alone, delete `hosts/` in their directories.
 
-A drain is still recorded by the first array's hosts, so it needs that volume to be repaired or erased.
+The same slots record a drain, rule one out, and confirm the volume for a reinstalled host. The first version kept the first array for those, and a model tester found that a new or reinstalled host then stayed drained. A host that loses its files after a takeover can therefore miss its own drain from before it.
 
 ## Cost
 

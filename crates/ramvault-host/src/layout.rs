@@ -150,21 +150,22 @@ impl ArrayLayout {
 }
 
 impl Layout {
-    /// Returns whether the hosts that `is_included` accepts have most slots of the first array: by this layout,
+    /// Returns whether the hosts that `is_included` accepts have most of [`Self::list_deciding_slots`]: by this layout,
     /// or because they run one of `members`. A drain is recorded by such hosts, and ruled out by such hosts.
     pub(crate) fn has_drain_quorum<'a>(
         &self,
         members: impl IntoIterator<Item = &'a crate::SlotStatus>,
         is_included: impl Fn(&str) -> bool,
     ) -> bool {
-        let (index, ArrayLayout { members: planned, .. }) = self.get_first_array();
+        let (index, ArrayLayout { members: planned, .. }) = self.get_deciding_array();
         let voters = members.into_iter().filter(|member| member.array == index && member.is_voter());
         let voter_slots =
             Vec::from_iter(voters.filter(|member| is_included(&member.host)).map(|member| member.slot));
-        let included = (0..)
-            .zip(planned)
-            .filter(|(slot, member)| is_included(&member.host) || voter_slots.contains(slot));
-        2 * included.count() > planned.len()
+        let slots = self.list_deciding_slots();
+        let included = slots
+            .iter()
+            .filter(|&&slot| is_included(&planned[usize::from(slot)].host) || voter_slots.contains(&slot));
+        2 * included.count() > slots.len()
     }
 
     pub fn iter_members(&self) -> impl Iterator<Item = (SlotId, &MemberLayout)> {

@@ -4,6 +4,8 @@ mod compact_phase;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
+
 pub(crate) use compact_phase::CompactPhase;
 use ramvault_control::agreement::{self, Generation};
 pub(crate) use ramvault_control::agreement::{
@@ -44,6 +46,12 @@ impl Layout {
         };
         let arrays = self.arrays.iter().enumerate().filter(|(_, array)| !array.is_erased());
         arrays.min_by_key(|(_, array)| count_dead_slots(array)).expect("a valid layout has a volume")
+    }
+
+    /// Returns the slots of that array whose hosts are not declared dead.
+    pub(crate) fn list_deciding_slots(&self) -> BTreeSet<u8> {
+        let members = (0..).zip(&self.get_deciding_array().1.members);
+        members.filter(|(_, member)| !self.dead_hosts.contains(&member.host)).map(|(slot, _)| slot).collect()
     }
 
     /// Ends the declaration of each dead host that is readmitted, or has no slot or standby left.

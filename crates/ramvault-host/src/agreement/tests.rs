@@ -265,6 +265,8 @@ fn a_dead_host_has_no_vote_until_it_is_readmitted() {
     layout.prune_dead_hosts();
     assert_eq!(Vec::from_iter(layout.iter_acceptors()), ["5", "3", "4", "3", "4"]);
     assert!(!is_majority(&layout, ["0", "1", "2"].into_iter()), "the dead hosts form a second majority");
+    assert!(layout.has_drain_quorum([], |host| ["3", "4"].contains(&host)), "a new host stays drained");
+    assert!(!layout.has_drain_quorum([], |host| ["0", "1", "2", "3"].contains(&host)));
 
     layout.retired_hosts = Some(BTreeSet::new());
     layout.prune_dead_hosts();

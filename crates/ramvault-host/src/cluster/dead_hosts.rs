@@ -25,7 +25,7 @@ impl Cluster {
             self.edit_retired_hosts(&mut layout).extend(names.iter().cloned());
             layout.dead_hosts.extend(names.iter().cloned());
             layout.prune_dead_hosts();
-            if layout.dead_hosts == base.dead_hosts {
+            if layout.has_same_plan(&base) {
                 self.publish_layout(base, &status);
                 return Ok(());
             }

@@ -56,10 +56,10 @@ impl Service {
         LayoutAnswers { newer_layout, peer_count, asked_count, without_newer_count }
     }
 
-    /// Returns whether most slots of the first array belong to, or vote on, hosts that report the volume of `layout`.
+    /// Returns whether most deciding slots belong to, or vote on, hosts that report the volume of `layout`.
     /// A host that missed `down` still reports its volume, but has a minority of the slots.
     fn is_volume_served(&self, layout: &Layout, timeout: Duration) -> bool {
-        let array = layout.get_first_array().1;
+        let (array, deciding_slots) = (layout.get_deciding_array().1, layout.list_deciding_slots());
         let mut clients = self.create_peer_clients(|name| array.iter_hosts().any(|host| host == name));
         clients.iter_mut().for_each(|client| client.volume_id = Some(layout.volume_id));
         let reporters = query_headers(clients, 0, timeout).into_iter().filter(|(_, header)| header.is_some());
@@ -67,7 +67,8 @@ impl Service {
         let is_reporter = |host: &str| reporters.iter().any(|client| client.host.name == host);
         let own_members = (0..).zip(&array.members).filter(|(_, member)| is_reporter(&member.host));
         let mut slots: BTreeSet<u8> = own_members.map(|(slot, _)| slot).collect();
-        let is_majority = |slots: &BTreeSet<u8>| 2 * slots.len() > array.members.len();
+        let is_majority =
+            |slots: &BTreeSet<u8>| 2 * slots.intersection(&deciding_slots).count() > deciding_slots.len();
         if is_majority(&slots) {
             return true;
         }
