@@ -4,10 +4,17 @@ use ramvault::block_on;
 use ramvault_host::{ArrayState, Cluster, MemberLayout};
 
 use crate::concurrent_operators::copy_directory;
-use crate::support::deployment::{TestDeployment, TestHost};
+use crate::support::deployment::{TestDeployment, TestHost, allocate_loopback_ip};
 use crate::support::{TestCluster, assert_refusal, assert_success, create_command, wait_until};
 
-const DOMAINS: [&str; 13] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m"];
+/// Each host has its own domain and IP address, so that none takes a port that the layout lists for a dead one.
+fn start_hosts(count: usize) -> TestDeployment {
+    let domains = Vec::from_iter((0..count).map(|index| format!("d{index}")));
+    let ips = Vec::from_iter(domains.iter().map(|_| allocate_loopback_ip()));
+    TestDeployment::start_with(&Vec::from_iter(domains.iter().map(String::as_str)), |index| {
+        (ips[index], String::new())
+    })
+}
 
 fn join_names(hosts: &[TestHost]) -> String {
     Vec::from_iter(hosts.iter().map(|host| host.name.as_str())).join(",")
@@ -29,7 +36,7 @@ fn kill_hosts<'a>(
 #[test]
 fn a_declaration_lets_a_minority_decide_and_replaces_what_the_declared_hosts_decide() {
     let (cluster, mut survivors) =
-        TestDeployment::start(&DOMAINS, "").create_volume(&["--arrays=1", "--sectors=1000", "--standbys=0"]);
+        start_hosts(13).create_volume(&["--arrays=1", "--sectors=1000", "--standbys=0"]);
     let (outdated, base) = (copy_directory(cluster.directory()), cluster.cluster().get_layout());
     let mut dead_hosts = kill_hosts(&mut survivors, &base.arrays[0].members, 7);
     // Without the dead hosts, this one can never recover its votes.
@@ -70,9 +77,7 @@ fn a_declaration_lets_a_minority_decide_and_replaces_what_the_declared_hosts_dec
 
 #[test]
 fn a_second_volume_recovers_and_moves_after_the_hosts_of_the_first_have_died() {
-    let domains = Vec::from_iter((0..26).map(|index| format!("d{index}")));
-    let deployment = TestDeployment::start(&Vec::from_iter(domains.iter().map(String::as_str)), "");
-    let (first, mut hosts) = deployment.create_volume(&["--arrays=1", "--sectors=1000"]);
+    let (first, mut hosts) = start_hosts(26).create_volume(&["--arrays=1", "--sectors=1000"]);
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_command("create", directory.path());
     assert_success(command.args(["--sectors=1000", "--hosts-from"]).arg(first.directory()).output().unwrap());

@@ -88,7 +88,7 @@ impl Service {
     }
 
     /// Returns whether this host was drained in the boot `boot_id`, or `None` if too few hosts answer to tell.
-    /// It asks the hosts of the first array, of which a quorum has recorded any drain, and a sample of the others.
+    /// It asks the hosts of the deciding array, of which a quorum has recorded any drain, and a sample of the others.
     pub(super) fn query_own_drain(&self, layout: &Layout, boot_id: &str) -> Option<bool> {
         let quorum_hosts = BTreeSet::from_iter(layout.get_deciding_array().1.iter_hosts());
         let (mut clients, _) = self
