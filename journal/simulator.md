@@ -127,3 +127,6 @@ The first form of the new survival check failed 10 of 8,000 seeds, all by its ow
 No random run had a snapshot, a restore and an increment in that order. So the final check now takes a snapshot before its offer and an increment after it, if a sector may be lost. That checks a restored sector in 11 of 4,000 volume runs with majority seals.
 
 Five seeds with a signer of protocol version 5 had assertions on their paths, which the next change of the protocol broke. A test now searches for such runs. In a plain sweep, 4 of 5,000 seeds with majority seals had both such a signer and an upgrade, so it chooses the faults.
+
+With these checks, 775,000 seeds passed on five commits: 120,000 on c9eff552, 30,000 on 46e44304, 70,000 on 817b9c05, 120,000 on 14163672 and 435,000 on 62c303b4. So did 6,000 seeds of the hosts on each of c9eff552, 817b9c05 and 14163672.
+That is too few to exclude a failure of one in a million.
