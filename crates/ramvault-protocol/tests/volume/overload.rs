@@ -389,6 +389,22 @@ fn a_lasting_slowdown_is_refused_like_an_overload() {
     }
 }
 
+/// Open: a slowdown begins like a stall, whose calls are admitted (`journal/bugs/stall-was-taken-for-an-overload.md`).
+#[test]
+#[should_panic(expected = "calls failed late instead of being refused")]
+fn the_first_seconds_of_a_slowdown_are_refused_like_an_overload() {
+    for capacity in [2_000, 1_000, 600] {
+        let mut load = Load::start(20_000, MILLISECOND);
+        load.run(4_000, None, Duration::from_secs(5));
+        load.service_time = Duration::from_secs(1) / capacity;
+        let tally = load.run(4_000, None, Duration::from_secs(10));
+        assert!(
+            tally.failure_count * 100 < tally.refusal_count,
+            "calls failed late instead of being refused, at {capacity}/s: {tally:?}"
+        );
+    }
+}
+
 #[test]
 fn a_slowdown_that_begins_with_a_stall_leaves_few_outcomes_unknown() {
     let mut load = Load::start(20_000, MILLISECOND);
