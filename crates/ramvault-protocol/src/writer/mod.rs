@@ -175,7 +175,9 @@ impl ArrayWriter {
     pub fn handle_command(&mut self, now: Timestamp, command: ArrayCommand) {
         self.now = now;
         match command {
-            ArrayCommand::Probe if self.state == attach::State::Fenced => self.restart_as_probe(),
+            ArrayCommand::Probe if self.state == attach::State::Fenced || self.is_former_owner => {
+                self.restart_as_probe()
+            }
             _ if self.state == attach::State::Fenced => {}
             ArrayCommand::Stop => self.clear_state(),
             // A silent member's backoff also alternates between its address and its key.

@@ -124,3 +124,24 @@ fn a_probe_tells_a_partition_of_the_members_from_one_of_the_standby() {
     script.write(writer, SECTOR, V2);
     script.resume_service(Written(V2));
 }
+
+/// A cutover ignores the first result, and the signer's close waits for the second.
+#[test]
+fn each_probe_of_a_fenced_writer_reports_a_quorum() {
+    let mut script = Script::start();
+    let writer = script.writer;
+    script.attach(0);
+    script.begin_confirm(writer);
+    script.wait_until("the writer is fenced", |cluster| cluster.is_fenced(writer));
+    let count_quorums = |cluster: &Cluster| {
+        let is_quorum =
+            |event: &&ArrayEvent| matches!(event, ArrayEvent::Probed(probe) if probe.is_reachable);
+        cluster.iter_events(writer).filter(is_quorum).count()
+    };
+    for _ in 0..2 {
+        let previous_count = count_quorums(&script);
+        script.submit(writer, ArrayCommand::Probe);
+        script.run_for(SETTLING_TIME);
+        assert!(count_quorums(&script) > previous_count, "the probe reported no quorum");
+    }
+}

@@ -198,6 +198,19 @@ fn a_copy_of_a_machine_removes_no_member_that_answers() {
     assert_eq!(*script.get_record(0), record);
 }
 
+/// Open: `journal/bugs/reboot-paused-writes.md`.
+#[test]
+#[should_panic(expected = "an empty copy has replaced a live member")]
+fn a_copy_of_a_machine_removes_no_silent_member_at_a_reduced_spare_limit() {
+    let mut script = Script::start_with(|config| config.member.spare_limit = Some(4));
+    let (members, record) = (script.initial_members.clone(), script.get_record(0).clone());
+    script.isolate(&members[..3]);
+    script.drop_messages(match_kind(MessageKind::RefillReply));
+    (0..3).for_each(|slot| _ = start_machine_copy(&mut script, slot));
+    script.run_for(SETTLING_TIME);
+    assert!(script.get_record(0).slots == record.slots, "an empty copy has replaced a live member");
+}
+
 #[test]
 fn reboots_without_a_read_quorum_report_no_blank_member() {
     let mut script = Script::start_with(|config| config.member.spare_limit = Some(4));

@@ -25,6 +25,7 @@ fn check_frame_faults(rate: u64, duration: Duration) -> u64 {
         // Repeated handshakes would renew each of the 182 sessions again and again.
         assert!(connection_count <= 18, "{connection_count} new connections");
     });
+    assert!(report.load.succeeded_update_count >= 10 * duration.as_secs(), "the cluster does not serve");
     report.load.failed_update_count
 }
 
