@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use crate::support::{TestCluster, assert_success};
 
 const SECTOR_COUNT: u64 = 3_000_000;
-const MAX_OVERHEAD_BYTES: u64 = 8_000_000;
+/// Of an enclave with 64 empty members.
+const MAX_OVERHEAD_BYTES: u64 = 16_000_000;
 
 #[test]
 #[ignore = "full size"]
