@@ -630,3 +630,17 @@ fn an_array_beyond_its_fault_limit_seals_or_is_reported_as_lost() {
     });
     assert!(is_decided, "the joiner neither votes nor reports that it is blocked");
 }
+
+/// Open: `journal/bugs/untraced-seeds-after-the-fixes-at-the-limits.md`.
+#[test]
+#[should_panic(expected = "an array lost its majority without the adversary")]
+fn an_array_keeps_its_majority_within_the_fault_limit() {
+    ramvault_simulator::run_seed(27_050_602_507, Default::default());
+}
+
+/// Open: the same entry.
+#[test]
+#[should_panic(expected = "until the signers' operations finish")]
+fn every_operation_finishes_after_the_faults_have_ended() {
+    ramvault_simulator::run_seed(27_050_913_582, Default::default());
+}
