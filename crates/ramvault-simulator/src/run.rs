@@ -367,7 +367,8 @@ mod tests {
         decide_undelivered_handover(&mut cluster);
         cluster.run_for(Duration::from_millis(5));
         cluster.kill(cluster.get_members(0)[1]);
-        assert!(find_unreported_loss(&cluster).is_some(), "the run must wait for the incumbent's retry");
+        assert!(!cluster.is_lost(0));
+        assert!(find_unsettled_state(&cluster).is_some(), "the run must wait for the incumbent's retry");
         cluster.heal();
         cluster.wait_until("the successor votes", |cluster| !cluster.get_oracle(0).lacks_read_quorum());
     }

@@ -234,6 +234,11 @@ impl Cluster {
         self.arrays[array].oracle.has_exceeded_limit()
     }
 
+    /// Returns whether too few voters remain for any seal.
+    pub fn is_lost(&self, array: usize) -> bool {
+        self.arrays[array].oracle.is_lost()
+    }
+
     /// Also works for a killed member. Panics if `node` is a writer.
     pub fn get_member(&self, node: NodeId) -> &Member {
         match &self.nodes[node.0].process {

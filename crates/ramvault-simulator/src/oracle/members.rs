@@ -72,7 +72,7 @@ impl MemberView {
         self.status.last.min(self.status.commit)
     }
 
-    fn get_prefill_stage(&self) -> Option<PrefillStage> {
+    pub fn get_prefill_stage(&self) -> Option<PrefillStage> {
         self.status.prefill.map(|prefill| prefill.stage)
     }
 
@@ -468,18 +468,16 @@ impl ArrayOracle {
     }
 
     pub(super) fn update_down_slots(&mut self) {
-        // A listed candidate votes as soon as it gets the record, which a crashed incumbent cannot decide again.
-        let has_crashed_incumbent = |candidate: &MemberView| {
+        // A listed candidate votes as soon as it gets the record, which only a voting incumbent can decide again.
+        let has_voting_incumbent = |candidate: &MemberView| {
             let incumbent =
                 candidate.status.record.slots[candidate.slot.index()].member.map(|member| member.key);
-            let mut views = self.views.iter();
-            views.any(|view| {
-                Some(view.key) == incumbent && !view.is_alive && view.status.role != Role::Retired
-            })
+            let mut views = self.views.iter().filter(|view| Some(view.key) == incumbent);
+            views.any(|view| (view.is_alive && view.is_voter()) || view.status.role == Role::Retired)
         };
         let is_up = |view: &&MemberView| {
             view.status.role == Role::Voter
-                || (view.get_prefill_stage() == Some(PrefillStage::Promised) && !has_crashed_incumbent(view))
+                || (view.get_prefill_stage() == Some(PrefillStage::Promised) && has_voting_incumbent(view))
         };
         let up_slots: SlotSet = self.iter_listed_views().filter(is_up).map(|view| view.slot).collect();
         let all_slots: SlotSet = (0..self.geometry.slot_count() as u8).map(Slot).collect();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ramvault_protocol::message::{Ballot, Body};
-use ramvault_protocol::{NodeKey, Record, RecordFormat};
+use ramvault_protocol::{NodeKey, PrefillStage, Record, RecordFormat};
 
 use super::ArrayOracle;
 
@@ -115,7 +115,10 @@ impl ArrayOracle {
 
     /// Returns the fewest voters from which the array must recover.
     pub fn get_min_voter_count(&self) -> usize {
-        let record = self.get_record();
+        self.compute_min_voter_count(self.get_record())
+    }
+
+    fn compute_min_voter_count(&self, record: &Record) -> usize {
         let has_one_release = record.iter_members().all(|(_, member)| member.release == record.min_release);
         if record.format == RecordFormat::V6 || has_one_release {
             self.geometry.majority_quorum()
@@ -126,7 +129,22 @@ impl ArrayOracle {
 
     /// Returns whether too few voters remain for any seal. One that the host is replacing still counts.
     pub fn is_lost(&self) -> bool {
-        self.iter_voters().count() < self.get_min_voter_count()
+        self.iter_voters().count() + self.count_pending_voters() < self.get_min_voter_count()
+    }
+
+    /// Counts the listed candidates that vote once they get the newest record, if enough voters of the previous record
+    /// remain to decide it again.
+    fn count_pending_voters(&self) -> usize {
+        let [.., previous, _] = &self.records[..] else { return 0 };
+        let previous_voters = self.views.iter().filter(|view| {
+            view.is_alive && view.is_voter() && view.status.record.segment == previous.segment
+        });
+        if previous_voters.count() < self.compute_min_voter_count(previous) {
+            return 0;
+        }
+        self.iter_listed_views()
+            .filter(|view| view.get_prefill_stage() == Some(PrefillStage::Promised))
+            .count()
     }
 
     pub fn count_majority_seals(&self) -> usize {

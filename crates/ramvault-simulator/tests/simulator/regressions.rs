@@ -631,16 +631,59 @@ fn an_array_beyond_its_fault_limit_seals_or_is_reported_as_lost() {
     assert!(is_decided, "the joiner neither votes nor reports that it is blocked");
 }
 
-/// Open: `journal/bugs/untraced-seeds-after-the-fixes-at-the-limits.md`.
-#[test]
-#[should_panic(expected = "an array lost its majority without the adversary")]
-fn an_array_keeps_its_majority_within_the_fault_limit() {
-    ramvault_simulator::run_seed(27_050_602_507, Default::default());
+/// Decides the swap of a new standby into slot 0, and drops its record. Returns the standby and the proposer's slot.
+fn decide_undelivered_swap(cluster: &mut Cluster) -> (NodeId, usize) {
+    let (members, segment) = (cluster.get_members(0), cluster.get_record(0).segment);
+    cluster.drop_messages(
+        move |sent| matches!(&sent.message.body, Body::Record(record) if record.segment > segment),
+    );
+    cluster.isolate(&[members[0]]);
+    let standby = cluster.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Standby);
+    cluster.wait_until("the swap is decided", |cluster| cluster.get_record(0).segment > segment);
+    let proposer_slot = members.iter().position(|&node| cluster.get_status(node).record.segment > segment);
+    (standby, proposer_slot.unwrap())
 }
 
-/// Open: the same entry.
+/// The schedule of seed 27050602507 on ddefd440. The newest record has 4 voters of 8, and the previous one has 5.
 #[test]
-#[should_panic(expected = "until the signers' operations finish")]
-fn every_operation_finishes_after_the_faults_have_ended() {
-    ramvault_simulator::run_seed(27_050_913_582, Default::default());
+fn a_majority_seal_decides_a_swap_again_whose_record_died_with_its_proposer() {
+    let mut cluster = Cluster::new(ClusterConfig::new(6, 2));
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.wait_until_stable(writer);
+    cluster.kill(writer);
+    let (standby, proposer_slot) = decide_undelivered_swap(&mut cluster);
+    let other_slots = (1..8).filter(|&slot| slot != proposer_slot).take(2);
+    let dead_slots = Vec::from_iter(other_slots.chain([proposer_slot]));
+    dead_slots.iter().for_each(|&slot| _ = cluster.restart_member(0, slot));
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.get_status(standby).role, Role::Prefilling);
+    assert!(!cluster.is_lost(0), "the oracle counts a recoverable array as lost");
+
+    cluster.heal();
+    let dead_members = Vec::from_iter(dead_slots.iter().map(|&slot| members[slot]));
+    cluster.order_recovery(0, &dead_members);
+    cluster.wait_until("the standby votes", |cluster| cluster.get_status(standby).role == Role::Voter);
+    cluster.set_route(0, 0, standby);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.order_recovery(0, &dead_members);
+    cluster.wait_until("every slot votes", |cluster| {
+        cluster.get_members(0).iter().all(|&node| cluster.get_status(node).role == Role::Voter)
+    });
+    let writer = cluster.attach(0);
+    cluster.write(writer, 0, 1);
+    assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
+}
+
+/// The schedule of seed 27050913582 on ddefd440, whose adversary took two more slots of a 4+2 array at this point.
+#[test]
+fn a_refilling_slot_stays_down_until_its_standby_has_the_record_of_the_swap() {
+    let mut cluster = Cluster::new(ClusterConfig::new(4, 2));
+    let joiner = cluster.restart_member(0, 0);
+    cluster.limit_refill(joiner, 0);
+    cluster.wait_until("the joiner is listed", |cluster| cluster.get_status(joiner).role == Role::Refilling);
+    let (standby, _) = decide_undelivered_swap(&mut cluster);
+    assert!(cluster.get_down_slots(0).contains(Slot(0)), "the oracle counts a slot without a voter as up");
+    cluster.heal();
+    cluster.wait_until("the standby votes", |cluster| cluster.get_status(standby).role == Role::Voter);
+    assert!(cluster.get_down_slots(0).is_empty());
 }
