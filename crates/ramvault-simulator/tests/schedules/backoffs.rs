@@ -58,6 +58,29 @@ fn a_large_reply_after_an_outage_does_not_postpone_the_retry_of_lost_ones() {
     read_with_read_quorum(&mut script, V2, Duration::from_millis(500));
 }
 
+/// The schedule of seed 27010415471 on 9a66ad0d.
+#[test]
+fn a_large_reply_after_an_outage_does_not_postpone_the_replacement_of_dead_sources() {
+    let mut script = Script::start_with(|config| {
+        config.geometry = Geometry::new(10, 3, 4096).unwrap();
+        config.writer.tail_limit = 0;
+        config.writer.late_member_margin = SLOT_COUNT;
+    });
+    let (laggard, rule) = start_held_catch_up(&mut script);
+    script.run_for(Duration::from_secs(3));
+    script.release(rule);
+    script.run_for(Duration::from_millis(10));
+    assert_eq!(script.get_status(laggard).last, script.get_commit(0));
+
+    let (_, rule) = start_held_catch_up(&mut script);
+    let (writer, replies) = (script.writer, script.remove_rule(rule));
+    replies[..3].iter().for_each(|reply| script.kill(reply.from));
+    replies.into_iter().skip(3).for_each(|reply| script.deliver(reply));
+    let read = script.begin_read(writer, SECTOR);
+    script.run_for(Duration::from_millis(500));
+    assert_eq!(script.get_read_value(writer, read), Some(Written(V2)));
+}
+
 #[test]
 fn failed_probes_do_not_prolong_the_seal_of_an_abandoned_ballot() {
     let mut script = Script::start();

@@ -330,6 +330,7 @@ impl Member {
             if self.recovery.catch_up.request.is_some()
                 && self.now < self.recovery.catch_up.retry_hold_until
                 && !self.is_first_round_complete()
+                && !self.is_first_round_overdue()
             {
                 self.recovery.catch_up.deadline = Some(self.recovery.catch_up.retry_hold_until);
                 self.probe_unanswered_peers();
@@ -347,10 +348,23 @@ impl Member {
 
     /// Returns true if each peer of the first attempt has answered, and further peers exist.
     fn is_first_round_complete(&self) -> bool {
-        self.recovery.catch_up.request.as_ref().is_some_and(|request| {
+        self.get_first_round_request().is_some_and(|request| request.asked == request.get_answered_slots())
+    }
+
+    /// Returns true if the first attempt has had no reply for twice as long as its last one took, and further peers
+    /// exist. `retry_hold_until` is then due to an earlier request, and the silent peers may be dead.
+    fn is_first_round_overdue(&self) -> bool {
+        self.get_first_round_request().is_some_and(|request| {
+            let is_overdue = |time: Timestamp| time + time.saturating_sub(request.send_time) * 2 <= self.now;
+            request.iter_listing_replies().next().is_some() && request.arrival_time.is_some_and(is_overdue)
+        })
+    }
+
+    /// Returns the open request if it had only one attempt, and that has not asked every peer.
+    fn get_first_round_request(&self) -> Option<&Request> {
+        self.recovery.catch_up.request.as_deref().filter(|request| {
             self.recovery.catch_up.attempt_count == 1
                 && request.asked.len() < self.record.get_occupied_slots().len() - 1
-                && request.asked == request.get_answered_slots()
         })
     }
 
