@@ -53,9 +53,10 @@ impl PausedProcess {
     /// Fails if a signal from outside has resumed it, as the kernel's to a process group whose shell has exited.
     pub fn check_still_paused(&self) -> Result<()> {
         let pid = self.0.as_raw_nonzero().get() as u32;
+        // A resumed member exits once it learns of its replacement.
         ensure!(
-            !has_running_thread(pid),
-            "pid {pid} was resumed from outside; start a background run with setsid"
+            iter_thread_states(pid).any(|state| matches!(state, 'T' | 't')),
+            "pid {pid} was resumed or killed from outside; start a background run with setsid"
         );
         Ok(())
     }
@@ -73,12 +74,14 @@ pub fn wait_for_stop(pid: u32) -> Result<()> {
 
 /// Returns whether a thread of `pid` is neither stopped nor dead.
 fn has_running_thread(pid: u32) -> bool {
+    iter_thread_states(pid).any(|state| !matches!(state, 'T' | 't' | 'Z' | 'X'))
+}
+
+fn iter_thread_states(pid: u32) -> impl Iterator<Item = char> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let mut stats = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
+    let stats = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
     // The state follows the thread's name, which may contain any character.
-    stats.any(|stat| {
-        stat.rsplit_once(") ").is_some_and(|(_, fields)| !fields.starts_with(['T', 't', 'Z', 'X']))
-    })
+    stats.filter_map(|stat| stat.rsplit_once(") ")?.1.chars().next())
 }
 
 impl Drop for PausedProcess {
@@ -284,5 +287,22 @@ mod tests {
         child.kill().unwrap();
         child.wait().unwrap();
         assert_eq!(late_count, 0);
+    }
+
+    #[test]
+    fn a_process_that_has_exited_is_not_paused() {
+        let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+        let paused_process = PausedProcess::pause(child.id()).unwrap();
+        let result = paused_process.check_still_paused();
+        child.kill().unwrap();
+        result.unwrap();
+        // The child is not reaped before the drop, so no other process can get its pid.
+        retry_until_ok(RECOVERY_TIMEOUT, || {
+            ensure!(paused_process.check_still_paused().is_err(), "the check accepts a dead process");
+            Ok(())
+        })
+        .unwrap();
+        drop(paused_process);
+        child.wait().unwrap();
     }
 }

@@ -9,6 +9,7 @@ use ramvault_host::HostedMember;
 use rand::RngExt;
 
 use super::FaultScript;
+use crate::chaos::PausedProcess;
 use crate::chaos::backups::{BackupStore, read_state};
 use crate::history::ViolationKind;
 use crate::proxy::Parties;
@@ -107,7 +108,8 @@ impl FaultScript<'_> {
         } else {
             self.kill_together(array, slots)?;
         }
-        arrays.iter().try_for_each(|&array| self.recover_array(array))?;
+        let result = arrays.iter().try_for_each(|&array| self.recover_array(array));
+        paused_processes.iter().try_for_each(PausedProcess::check_still_paused).and(result)?;
         arrays.iter().try_for_each(|&array| self.testbed.wait_until_healthy(array).map(drop))?;
         for (array, slot, member) in hidden_members.iter().take(self.target_slots.len()) {
             self.testbed.redirect_slot(*array, *slot, Parties::CLIENTS, member);
