@@ -129,6 +129,8 @@ impl<'a, E: Environment> Comparison<'a, E> {
                 .as_ref()
                 .is_err_and(|cause| matches!(E::classify_error(cause), Failure::Corrupt(_)));
             let actual = self.check_target_result(target_result, &mut remainder.target_failure)?;
+            // A sector that the source fails to read may have its only copy in a target that answers later.
+            let was_read = source_result.is_ok();
             let expected = match (source_result, &actual) {
                 (Err(cause), Some(copy)) if self.is_current_copy(copy, &E::classify_error(&cause)) => {
                     Some(copy.clone())
@@ -152,7 +154,7 @@ impl<'a, E: Environment> Comparison<'a, E> {
             }
             remainder.sectors.push(sector);
             if let Some(snapshot) = &mut self.snapshot {
-                snapshot.extend(expected.map(|value| (sector, value)));
+                snapshot.extend(expected.filter(|_| was_read).map(|value| (sector, value)));
             }
             if writes.len() >= migration.window
                 && let Some(write) = writes.pop_front()

@@ -88,7 +88,7 @@ impl<C> VolumeState<C> {
     /// The members cannot tell a lost sector from a tombstone or the outdated copy of a line, and report each such cell
     /// as damaged until it is rewritten.
     pub(super) fn start_repair_scan(&mut self, array: usize) {
-        if array != self.layout.cache_array() && self.serving_config.is_none() {
+        if array != self.layout.cache_array() {
             self.start_scan(array, ScanPurpose::Repair);
         }
     }
@@ -114,7 +114,9 @@ impl<C> VolumeState<C> {
         let mut end = self.arrays.len();
         while let Some((&array, scan)) = self.scans.by_array.range(..end).next_back() {
             end = array;
-            if self.has_open_batch(array) {
+            // A migration's repairs wait until it has activated the volume.
+            let is_deferred = scan.purpose == ScanPurpose::Repair && self.serving_config.is_some();
+            if is_deferred || self.has_open_batch(array) {
                 continue;
             }
             if scan.next_index == self.layout.get_sector_count(array) && scan.retry_index.is_none() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::migration::{Side, VolumeDescription};
-use crate::volume::{ArraySurvey, AttachCondition, Operation, Outcome, VolumeLayout};
+use crate::volume::{ArraySurvey, AttachCondition, Corruption, LostSector, Operation, Outcome, VolumeLayout};
 use crate::{ArrayId, VolumeId};
 
 /// A volume of one sector.
@@ -18,14 +18,19 @@ struct MockVolume {
 }
 
 impl Attachment for MockVolume {
-    type Error = ();
+    type Error = Failure;
 
-    async fn submit(&self, operation: Operation) -> Result<Outcome, ()> {
+    async fn submit(&self, operation: Operation) -> Result<Outcome, Failure> {
         if self.failure_count.replace(self.failure_count.get().saturating_sub(1)) > 0 {
-            return Err(());
+            return Err(Failure::Overloaded);
         }
         let Operation::Import { value, .. } = operation else {
-            return Ok(Outcome::Read(self.value.borrow().clone()));
+            let value = self.value.borrow().clone();
+            let lost_sector = LostSector { sector: 0, version: Some(value.version) };
+            return match value.content {
+                SectorContent::Lost => Err(Failure::Corrupt(Corruption::LostSector(lost_sector))),
+                _ => Ok(Outcome::Read(value)),
+            };
         };
         if !self.drops_writes {
             self.value.replace(value.clone());
@@ -37,14 +42,14 @@ impl Attachment for MockVolume {
 struct MockEnvironment;
 
 impl Environment for MockEnvironment {
-    type Error = ();
+    type Error = Failure;
     type Attachment = MockVolume;
 
-    async fn probe(&self, _: Side) -> Result<Vec<Result<ArraySurvey, ()>>, ()> {
+    async fn probe(&self, _: Side) -> Result<Vec<Result<ArraySurvey, Failure>>, Failure> {
         unreachable!("a comparison does not probe")
     }
 
-    async fn attach(&self, _: Side, _: AttachCondition) -> Result<MockVolume, ()> {
+    async fn attach(&self, _: Side, _: AttachCondition) -> Result<MockVolume, Failure> {
         unreachable!("a comparison does not attach")
     }
 
@@ -52,24 +57,19 @@ impl Environment for MockEnvironment {
 
     fn report_progress(&self, _: Step, _: u64, _: u64) {}
 
-    fn classify_error(_: &()) -> Failure {
-        Failure::Overloaded
+    fn classify_error(failure: &Failure) -> Failure {
+        failure.clone()
     }
 }
 
-/// Copies one tombstone. `failure_counts` are those of the source and the target. Returns the verified count.
-fn copy_sector(failure_counts: [usize; 2], drops_writes: bool) -> Result<u64, MigrationError<()>> {
-    let tombstone =
-        SectorValue { version: VolumeVersion { epoch: 1, counter: 1 }, content: SectorContent::Discarded };
-    let [source, target] = [(0, tombstone), (1, SectorValue::UNWRITTEN)].map(|(index, value)| MockVolume {
-        value: value.into(),
-        failure_count: failure_counts[index].into(),
-        drops_writes,
-    });
+const TOMBSTONE: SectorValue =
+    SectorValue { version: VolumeVersion { epoch: 1, counter: 1 }, content: SectorContent::Discarded };
+
+fn create_migration() -> Migration {
     let layout = VolumeLayout::new(1, 1, 1, 16, [0; 16]).unwrap();
     let description =
         VolumeDescription { id: VolumeId(ArrayId(Default::default())), layout, import_source: None };
-    let migration = Migration {
+    Migration {
         source: description.clone(),
         target: description,
         discarded_sectors: Default::default(),
@@ -77,13 +77,41 @@ fn copy_sector(failure_counts: [usize; 2], drops_writes: bool) -> Result<u64, Mi
         window: 1,
         retry_delay: Duration::ZERO,
         lifecycle_attempt_count: 1,
-    };
-    let future =
-        pin!(Comparison::new(&migration, &MockEnvironment, &source, &target).compare_sectors(vec![0]));
+    }
+}
+
+fn run_comparison(
+    comparison: Comparison<MockEnvironment>,
+) -> Result<MigrationReport, MigrationError<Failure>> {
+    let future = pin!(comparison.compare_sectors(vec![0]));
     let Poll::Ready(result) = future.poll(&mut Context::from_waker(Waker::noop())) else {
         unreachable!("the mocks never wait")
     };
-    result.map(|report| report.discarded_count)
+    result
+}
+
+/// Copies one tombstone. `failure_counts` are those of the source and the target. Returns the verified count.
+fn copy_sector(failure_counts: [usize; 2], drops_writes: bool) -> Result<u64, MigrationError<Failure>> {
+    let [source, target] = [(0, TOMBSTONE), (1, SectorValue::UNWRITTEN)].map(|(index, value)| MockVolume {
+        value: value.into(),
+        failure_count: failure_counts[index].into(),
+        drops_writes,
+    });
+    run_comparison(Comparison::new(&create_migration(), &MockEnvironment, &source, &target))
+        .map(|report| report.discarded_count)
+}
+
+#[test]
+fn a_batch_keeps_the_only_copy_through_an_outage_of_the_target() {
+    for failure_count in 0..MAX_STALLED_PASSES {
+        let lost_value = SectorValue { content: SectorContent::Lost, ..TOMBSTONE };
+        let source = MockVolume { value: lost_value.into(), failure_count: 0.into(), drops_writes: false };
+        let target =
+            MockVolume { value: TOMBSTONE.into(), failure_count: failure_count.into(), drops_writes: false };
+        run_comparison(Comparison::for_batch(&create_migration(), &MockEnvironment, &source, &target))
+            .unwrap();
+        assert_eq!(target.value.into_inner(), TOMBSTONE, "after {failure_count} failed reads");
+    }
 }
 
 #[test]

@@ -78,6 +78,27 @@ fn a_target_whose_home_is_recovered_after_its_verification_is_copied_again() {
     }
 }
 
+/// `status` reports each damaged cell as a lost sector.
+#[test]
+fn the_signer_of_an_online_migration_repairs_the_tombstones_of_a_recovered_target() {
+    let mut testbed = start_testbed(1, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Retire);
+    testbed.kill(migration.process);
+    lose_and_recover_home(&mut testbed, TARGET, 0);
+    let migration = online::start_with_caller(&mut testbed, online::SETTINGS, async |signer, has_ended| {
+        while !has_ended.get() {
+            signer.sleep(Duration::from_millis(100)).await;
+        }
+        signer.sleep(SETTLING_TIME).await;
+        Vec::new()
+    });
+    testbed.wait_for_result(&migration.result).unwrap().0.unwrap();
+    let simulation = testbed.simulation.borrow();
+    let members = simulation.cluster.get_members(simulation.arrays[TARGET][0]).into_iter();
+    let damaged_count: u64 = members.map(|member| simulation.cluster.get_status(member).damaged_count).sum();
+    assert_eq!(damaged_count, 0, "members report a lost sector, although every sector is readable");
+}
+
 #[test]
 fn a_retired_source_restores_the_recovered_home_of_its_target() {
     let mut testbed = start_testbed(1, 1, 0);
