@@ -31,7 +31,7 @@ Such a candidate now sends the `Join` itself after 5 s (`a_candidate_whose_swap_
 
 ## Cost, and what remains
 
-After a reboot, `stable` and `wait_erased` wait for the whole prefill, and with a reduced spare limit so can writes, unless the host [can tell that it has rebooted](reboot-paused-writes.md).
+After a reboot, `stable` and `wait_erased` wait for the whole prefill, and with a reduced spare limit so can writes. [No host can prove a reboot](reboot-paused-writes.md).
 
 A member of 0.1.0 serves no candidate, so at first every enclave beside one joined without an observed exit. Now only the enclave of a `move` or `upgrade` does, for the occupancy whose margin the command has checked.
 After a reboot during the upgrade from 0.1.0, the slots so need `declare-dead`. The test is `a_silent_member_outlasts_a_blank_enclave_beside_a_member_of_version_1`. It now drops `Prefill`, as version 1 does.

@@ -9,32 +9,31 @@
 ## What the voters cannot decide
 
 Take a second history, in which the member is cut off and the candidate runs on a copy of its machine. The voters get the same messages. Erasing the spares, with or without a `Join`, then takes a live slot down, and three crashes lose data.
-So spare pressure and a timeout [permit nothing](spare-pressure-vacated-live-members.md). Only the host can have evidence.
+So spare pressure and a timeout [permit nothing](spare-pressure-vacated-live-members.md).
 
-## Fix
+## A fix that was undone
 
-A daemon saves its voters' keys in `boot.json`, with the kernel's boot id and a digest of the machine's identifiers: its permanent MAC addresses, its DMI UUID if that is readable, and `/etc/machine-id`.
-The same identifiers with another boot id mean that those members' memory is gone. A candidate then also sends a `Join` for such a member, if its array has a reduced reserve.
+A daemon saved its voters' keys with the kernel's boot id and a digest of the machine's identifiers: its permanent MAC addresses, its DMI UUID and `/etc/machine-id`.
+The same identifiers with another boot id counted as proof that those members' memory was gone, and at a reduced reserve the candidate then sent a `Join`.
+On 14 hosts with 16 homes, 1.2 million sectors and 5,000 updates/s, the failed calls of one reboot fell from 16,048 to none, in one run each.
 
-| case | effect |
+It [opened a loss](machine-copy-replaced-silent-members.md), which is worse than a pause, so it is removed.
+
+## Why no safe fix was found
+
+A host has no evidence either. A copy of a virtual machine can have the same disk and identifiers, and gets a new boot id, so its daemon reads exactly what it reads after a reboot.
+The two histories above thus agree on every input of every running process, and a rule that frees the spares in one frees them in the other.
+
+| option | verdict |
 |---|---|
-| A copy of the disk on other hardware, or no readable hardware identifier | No evidence. The enclave fills first, as before |
-| A restart of the daemon, or a damaged or missing file | The same |
-| Restored files on the same machine | They name only members of earlier boots, which are dead |
-| A host that lies | It could kill its member, or claim an exit, anyway |
-| Four or more reboots | A `Join` needs a read quorum, and is no observed exit, so it permits no majority seal. The enclave stays a candidate, and reports no loss |
-| A copy with the same disk, address and identifiers, while the original runs | A member that answers a probe stays. A silent one loses its slot for one refill, so that machine counts as failed |
+| Join only while the array keeps a margin | The copy still takes a live slot down, and three crashes then lose data |
+| Trust a marker that a clean shutdown writes | A snapshot that was taken while the machine was off has it too. One that names the exited keys is safe, but a crash or a power loss writes none |
+| Count the candidate's copy of a write, and erase its spares | The old member then lacks a write that has no spares, so the candidate's exit takes a live slot down. That is the `Join` again, for those sectors |
+| `create` refuses a reduced reserve without `--spare-limit` | Existing volumes keep the pause, and commands that work with 0.4.0 would fail. It is also what [keeps arrays spread](small-hosts-concentrated-arrays.md) over small hosts. `create` reports the choice and its effect |
 
-Some hypervisors give every machine the same MAC address, so the last case exists. That is why the evidence is used only where a fill would pause writes, and a volume with the default reserve behaves as before.
-Treating these members as dead everywhere would also end the stall of [three reboots beside a corrupt cell](join-removed-a-silent-member.md#cost-and-what-remains), and erasure's wait for a rebooted slot. It was rejected, because those end without losing anything, and the copy could then cost any volume a slot.
+The operator has the evidence, and `declare-dead` ends the pause.
 
-**Result.** 14 hosts, 16 homes, 1.2 million sectors, 5,000 updates/s and a round trip of 20 ms, on 4 shared CPUs, one run each: 16,048 calls failed before, and none after.
-
-**The first version also saved joiners.** A model tester showed that a machine which reboots during each refill then joined every time, and ended every standby's fill. Now only the first boot joins, and a standby heals the slot after that.
-
-**Cost.** That `Join` ends the fill of a standby for the same slot. After a second reboot during the refill, writes can pause until a swap. A daemon writes the file within 5 s of a member's first vote, and a reboot in that time still fills first. The enclave must be of this release.
-
-**Tests.** `the_fill_after_a_reboot_pauses_no_write_at_a_reduced_spare_limit`, `a_rebooted_host_joins_before_its_fill_at_a_reduced_spare_limit`, `only_another_boot_of_the_same_machine_has_rebooted_members`, the two `a_copy_of_a_machine_removes_no` tests, and `reboots_without_a_read_quorum_report_no_blank_member`. The sweep gives every second rebooted slot this evidence.
+**Test.** `the_fill_after_a_reboot_pauses_no_write_at_a_reduced_spare_limit` is expected to fail.
 
 ## A paused member without a standby or memory for a successor
 

@@ -284,7 +284,8 @@ impl VolumeArguments {
         let spare_limit = cluster.get_volume_layout()?.arrays[0].member_config.spare_limit;
         if let Some(limit) = spare_limit.filter(|_| self.spare_limit.is_none()) {
             eprintln!(
-                "note: the spare limit is {limit}, because the hosts lack the memory for a spare per sector"
+                "note: the spare limit is {limit}, because the hosts lack the memory for a spare per sector; \
+                 a silent member or a reboot can pause writes"
             );
         }
         if options.geometry != Geometry::STANDARD {

@@ -191,10 +191,6 @@ pub struct Assignment {
     /// Those of `dead_members` that the host saw exit. Only for these does a cache array seal without an operator.
     #[serde(default)]
     pub exited_members: Vec<NodeKey>,
-    /// The slot's members that ran on this machine before its reboot. With a reduced reserve for spares, the enclave
-    /// replaces them without its `prefill`.
-    #[serde(default)]
-    pub rebooted_members: Vec<NodeKey>,
     /// The host's number for the array. The enclave only publishes it, for a later host that has no layout.
     #[serde(default)]
     pub array_index: Option<usize>,
@@ -219,7 +215,6 @@ impl Assignment {
             port_forwarding: None,
             dead_members: None,
             exited_members: Vec::new(),
-            rebooted_members: Vec::new(),
             array_index: None,
         }
     }

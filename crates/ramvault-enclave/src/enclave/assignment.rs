@@ -34,7 +34,6 @@ impl Enclave {
             prefill: assignment.prefill,
             dead_members: assignment.dead_members,
             exited_members: assignment.exited_members,
-            rebooted_members: assignment.rebooted_members,
             refill_limit: assignment.refill_limit,
         };
         let (now, seed, memory) = (self.context.origin.elapsed(), generate_random_bytes(), Box::new(table));

@@ -14,8 +14,6 @@ pub(super) struct DeadMembers {
     pub keys: Vec<NodeKey>,
     /// Those of `keys` whose exit this host saw.
     pub exited_keys: Vec<NodeKey>,
-    /// The members of this machine's previous boot, which are not in `keys`. Only an assignment has them.
-    pub rebooted_keys: Vec<NodeKey>,
 }
 
 impl DeadMembers {

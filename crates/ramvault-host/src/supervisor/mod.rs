@@ -3,7 +3,6 @@
 //! The supervisor ends a member that may hold shards only to erase the volume, or once a record has replaced it.
 //! Otherwise it asks the member to leave, and the array decides.
 
-mod boot_record;
 mod build_store;
 mod clones;
 mod dead_members;
@@ -36,12 +35,10 @@ mod volume;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use boot_record::BootRecord;
 pub(crate) use discovery::SocketNames;
 pub use enclave::HostedMember;
 use enclave::SpareAddress;
@@ -85,8 +82,6 @@ pub struct Supervisor {
     advertised_ip: Option<IpAddr>,
     translator: Option<Arc<dyn AddressTranslator>>,
     shared: Arc<Shared>,
-    /// `None` in a local cluster, and on unidentified hardware. Only one thread takes this lock.
-    boot_record: Option<Mutex<BootRecord>>,
     /// Also that of the table. No other lock is taken while it is held.
     memory_survey: Arc<RwLock<memory::MemorySurvey>>,
 }
@@ -103,8 +98,6 @@ impl Supervisor {
     ) -> Result<Self> {
         let advertised_ip = config.resolve_advertised_ip()?;
         let ports = config.get_port_range().unwrap_or(0..=u16::MAX);
-        let boot_record =
-            BootRecord::new(&directory.get_host_path(&config.name), Path::new("/")).filter(|_| is_deployed);
         let shared = Arc::new(Shared {
             ip,
             launcher: Launcher::new(directory, config, lifetime, is_deployed)?,
@@ -116,10 +109,6 @@ impl Supervisor {
                     listen_ip: ip,
                     ports,
                 }),
-                rebooted_members: boot_record
-                    .as_ref()
-                    .map(BootRecord::load_rebooted_members)
-                    .unwrap_or_default(),
                 ..SlotTable::default()
             }),
             table_changed: Condvar::new(),
@@ -131,9 +120,7 @@ impl Supervisor {
         let (monitor, starter, budget) = (shared.clone(), shared.clone(), shared.clone());
         let memory_survey = shared.table.lock().memory_survey.clone();
         let (config, directory) = (config.clone(), directory.clone());
-        let boot_record = boot_record.map(Mutex::new);
-        let supervisor =
-            Self { config, directory, advertised_ip, translator, shared, boot_record, memory_survey };
+        let supervisor = Self { config, directory, advertised_ip, translator, shared, memory_survey };
         spawn_restarting_thread("monitor", move || {
             set_nice_offset(STATUS_NICE_OFFSET);
             monitor.run_monitor();
@@ -206,9 +193,6 @@ impl Supervisor {
                 if slot.advertised_address != member.address {
                     (slot.listen_address, slot.advertised_address) = (address, member.address);
                 }
-                slot.dead_members
-                    .rebooted_keys
-                    .extend(table.rebooted_members.remove(&id).into_iter().flatten());
                 slot.set_target(&member.certificate, Some(arrays[id.array].clone()), layout.is_shared());
             }
             table.erased_arrays = layout.list_array_ids(|volume| volume.is_erased).into_iter().collect();

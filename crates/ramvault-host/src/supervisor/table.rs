@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::RwLock;
 use ramvault_channel::{Measurement, ReleaseCertificate};
 use ramvault_enclave::control::EnclaveStatus;
-use ramvault_protocol::{ArrayId, Lease, NodeKey};
+use ramvault_protocol::{ArrayId, Lease};
 use ramvault_transport::PortForwarding;
 
 use super::discovery::EnclaveLabel;
@@ -56,8 +56,6 @@ pub(super) struct SlotTable {
     pub enclave_limit: Option<usize>,
     /// For every slot of the layout. Empty without a layout.
     pub leave_policies: BTreeMap<SlotId, LeavePolicy>,
-    /// The members of this machine's previous boot, until a layout has created their slots.
-    pub rebooted_members: BTreeMap<SlotId, Vec<NodeKey>>,
     /// That of the layout.
     pub generation: Option<u64>,
     /// When the starter thread last looked for an empty slot.

@@ -41,8 +41,6 @@ pub struct JoinPolicy {
     /// With `prefill`, the members that are replaced without one.
     pub dead_members: Option<Vec<NodeKey>>,
     pub exited_members: Vec<NodeKey>,
-    /// The argument of [`Member::set_rebooted_members`].
-    pub rebooted_members: Vec<NodeKey>,
     pub refill_limit: Option<u32>,
 }
 
@@ -93,7 +91,6 @@ impl Service {
             service.member.set_incumbent(join_segment, margin);
         }
         service.set_exited_members(policy.exited_members);
-        service.member.set_rebooted_members(policy.rebooted_members);
         match (policy.prefill, policy.dead_members) {
             (Some(kind), Some(keys)) => service.set_dead_members(now, keys, kind),
             (Some(kind), None) => service.member.start_prefill(kind),

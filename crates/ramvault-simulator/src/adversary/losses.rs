@@ -128,10 +128,6 @@ impl Adversary {
             self.losses.standbys.push(node);
         }
         self.report_exits(cluster, node);
-        // Every second host can identify its hardware.
-        if let Some(member) = member.filter(|_| kind == Some(LossKind::Reboot) && slot.is_multiple_of(2)) {
-            cluster.set_rebooted_members(node, &[NodeId::from_key(member.key)]);
-        }
     }
 
     /// Tells an unlisted enclave which members of its slot have exited, or were declared dead.

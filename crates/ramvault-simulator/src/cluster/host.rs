@@ -182,13 +182,6 @@ impl Cluster {
         }
     }
 
-    /// Tells the candidate `id` which members of its slot ran on its machine before a reboot.
-    pub fn set_rebooted_members(&mut self, id: NodeId, members: &[NodeId]) {
-        let keys = members.iter().map(|node| node.get_key()).collect();
-        self.call_service(id, |service, _, _| service.get_member_mut().set_rebooted_members(keys));
-        self.drain_outputs(id);
-    }
-
     /// Returns `None` unless `id` is a live candidate.
     pub fn get_prefill_status(&self, id: NodeId) -> Option<PrefillStatus> {
         self.get_slot(id).filter(|_| self.is_alive(id)).and_then(|_| self.get_status(id).prefill)

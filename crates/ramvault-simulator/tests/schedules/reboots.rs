@@ -14,7 +14,6 @@ fn reboot_member(script: &mut Script, slot: usize) -> NodeId {
     script.kill(member);
     let candidate = script.start_member(0, slot);
     script.set_dead_members(candidate, &[], PrefillKind::Successor);
-    script.set_rebooted_members(candidate, &[member]);
     candidate
 }
 
@@ -135,23 +134,12 @@ fn count_commits_during_fill(replace_member: ReplaceMember) -> u32 {
     commit_count
 }
 
-/// A dead member that stays in the record holds `stable` back.
-#[test]
-fn the_fill_after_a_reboot_pauses_no_write_at_a_reduced_spare_limit() {
-    assert_eq!(count_commits_during_fill(restart_member), SECTOR_COUNT, "a joiner frees the spares");
-    assert_eq!(count_commits_during_fill(reboot_member), SECTOR_COUNT, "writes pause until the fill ends");
-}
-
 /// Open bug without a safe fix: journal/bugs/reboot-paused-writes.md.
 #[test]
 #[should_panic(expected = "writes pause until the fill ends")]
-fn the_reboot_of_unidentified_hardware_pauses_no_write_at_a_reduced_spare_limit() {
-    let commit_count = count_commits_during_fill(|script, slot| {
-        let candidate = reboot_member(script, slot);
-        script.set_rebooted_members(candidate, &[]);
-        candidate
-    });
-    assert_eq!(commit_count, SECTOR_COUNT, "writes pause until the fill ends");
+fn the_fill_after_a_reboot_pauses_no_write_at_a_reduced_spare_limit() {
+    assert_eq!(count_commits_during_fill(restart_member), SECTOR_COUNT, "a joiner frees the spares");
+    assert_eq!(count_commits_during_fill(reboot_member), SECTOR_COUNT, "writes pause until the fill ends");
 }
 
 /// Open bug without a safe fix: journal/bugs/slow-successor-blocked-erasure.md.
@@ -170,23 +158,11 @@ fn erasure_does_not_wait_for_the_fill_after_a_reboot() {
     );
 }
 
-/// Starts a candidate that names the live member of `slot` as rebooted, as on an exact copy of its machine.
+/// Starts a candidate for the live member of `slot`, as a copy of its machine does. It equals that of a reboot.
 fn start_machine_copy(script: &mut Script, slot: usize) -> NodeId {
-    let member = script.initial_members[slot];
     let candidate = script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor);
-    script.set_rebooted_members(candidate, &[member]);
+    script.set_dead_members(candidate, &[], PrefillKind::Successor);
     candidate
-}
-
-#[test]
-fn a_copy_of_a_machine_removes_no_silent_member_at_the_full_spare_limit() {
-    let mut script = Script::start();
-    let (members, record) = (script.initial_members.clone(), script.get_record(0).clone());
-    script.isolate(&members[..3]);
-    script.drop_messages(match_kind(MessageKind::RefillReply));
-    (0..3).for_each(|slot| _ = start_machine_copy(&mut script, slot));
-    script.run_for(SETTLING_TIME);
-    assert_eq!(script.get_record(0).slots, record.slots);
 }
 
 #[test]
@@ -198,9 +174,7 @@ fn a_copy_of_a_machine_removes_no_member_that_answers() {
     assert_eq!(*script.get_record(0), record);
 }
 
-/// Open: `journal/bugs/reboot-paused-writes.md`.
 #[test]
-#[should_panic(expected = "an empty copy has replaced a live member")]
 fn a_copy_of_a_machine_removes_no_silent_member_at_a_reduced_spare_limit() {
     let mut script = Script::start_with(|config| config.member.spare_limit = Some(4));
     let (members, record) = (script.initial_members.clone(), script.get_record(0).clone());

@@ -333,52 +333,6 @@ fn a_successor_ends_a_pause_at_the_spare_limit_in_an_array_without_standbys() {
 }
 
 #[test]
-fn a_rebooted_host_joins_before_its_fill_at_a_reduced_spare_limit() {
-    let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--spare-limit=16", SLOW_REFILL]);
-    let (slots, path) =
-        (list_slots(&cluster, "h0"), hosts[0].directory().get_host_path("h0").join("boot.json"));
-    hosts[0].kill_daemon();
-    hosts[0].start_on_machine("00:00:5e:00:53:01", "first-boot");
-    wait_until("the host has saved its members", || {
-        let file: Option<serde_json::Value> =
-            std::fs::read(&path).ok().map(|bytes| serde_json::from_slice(&bytes).unwrap());
-        let slot_count = cluster.cluster().get_layout().get_host_slots("h0").len();
-        file.is_some_and(|file| {
-            file["boot_id"] == "first-boot" && file["members"].as_array().unwrap().len() == slot_count
-        })
-    });
-    let volume = cluster.attach_for_direct_writes();
-    hosts[0].kill();
-    hosts[0].start_on_machine("00:00:5e:00:53:01", "second-boot");
-    // A candidate is blank until it votes.
-    cluster.wait_for_status(|status| {
-        let mut reports = slots.iter().map(|&slot| &status.arrays[0].members[slot].report);
-        reports.all(|report| report.state == MemberState::Refilling && !report.is_blank)
-    });
-    (100..164).for_each(|sector| _ = volume.write(sector, b"value").wait().unwrap());
-    drop(volume);
-    // The home's joiners are saved only once they vote, or a boot loop would end every standby's fill.
-    let mut saved_slots = Vec::new();
-    wait_until("the host has saved the members of its second boot", || {
-        let file: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-        let ids = file["members"].as_array().unwrap().iter().map(|entry| &entry[0]);
-        saved_slots =
-            ids.filter(|id| id["array"] == 0).map(|id| id["slot"].as_u64().unwrap() as usize).collect();
-        file["boot_id"] == "second-boot"
-    });
-    let status = cluster.get_status();
-    for slot in saved_slots {
-        assert_ne!(
-            status.arrays[0].members[slot].report.state,
-            MemberState::Refilling,
-            "slot {slot} is saved"
-        );
-    }
-    cluster.wait_until_healthy();
-    cluster.assert_marker();
-}
-
-#[test]
 fn killing_the_paused_members_ends_a_pause_at_the_spare_limit_without_more_memory() {
     let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--spare-limit=16"]);
     limit_memory(&hosts[0]);

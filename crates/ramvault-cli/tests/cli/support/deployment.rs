@@ -31,20 +31,6 @@ impl TestHost {
         wait_until("the host listens", || TcpStream::connect(self.address.address()).is_ok());
     }
 
-    /// Starts a daemon that sees `boot_id`, and one network device with `mac_address`.
-    pub fn start_on_machine(&mut self, mac_address: &str, boot_id: &str) {
-        const SCRIPT: &str = r#"mount -t tmpfs tmpfs /sys/class/net && cd /sys/class/net && mkdir -p eth0/device &&
-            echo 0 >eth0/addr_assign_type && echo "$1" >eth0/address && echo "$2" >boot_id &&
-            mount --bind boot_id /proc/sys/kernel/random/boot_id && cd "$OLDPWD" && shift 2 && exec "$@""#;
-        let daemon = create_command("host", self.directory.path());
-        let mut command = std::process::Command::new("unshare");
-        command.args(["--mount", "sh", "-c", SCRIPT, "sh", mac_address, boot_id]);
-        command.arg(daemon.get_program()).args(daemon.get_args()).args(["--name", &self.name]);
-        command.envs(daemon.get_envs().filter_map(|(name, value)| Some((name, value?))));
-        self.process = Some(command.spawn().unwrap());
-        wait_until("the host listens", || TcpStream::connect(self.address.address()).is_ok());
-    }
-
     pub fn pid(&self) -> u32 {
         self.process.as_ref().unwrap().id()
     }

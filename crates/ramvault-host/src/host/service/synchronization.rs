@@ -88,7 +88,6 @@ impl Service {
     /// Ends what has expired, and retries what a fault interrupted. It waits for no other host.
     pub fn refresh_local_state(&self) {
         self.refresh_reservations();
-        self.supervisor.save_boot_record();
         let _guard = self.change_lock.lock();
         self.expire_drain();
         if let Err(error) = self.restore_drain_file() {

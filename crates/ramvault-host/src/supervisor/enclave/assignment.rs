@@ -66,7 +66,7 @@ impl HostedMember {
         if let Some(members) =
             dead_members.filter(|&members| may_join && member.plan.dead_members.as_ref() != Some(members))
         {
-            let DeadMembers { keys, exited_keys, .. } = members.clone();
+            let DeadMembers { keys, exited_keys } = members.clone();
             let request =
                 MemberRequest::SetDeadMembers { keys, exited_keys, prefill: get_prefill_kind(array, slot) };
             let is_sent = enclave.send_member_request(state, self.index, RequestKind::Other, request);
@@ -162,7 +162,6 @@ impl Enclave {
             port_forwarding: member.plan.port_forwarding.clone(),
             dead_members: dead_members.clone().map(|members| members.keys),
             exited_members: dead_members.clone().unwrap_or_default().exited_keys,
-            rebooted_members: dead_members.clone().unwrap_or_default().rebooted_keys,
             array_index: member.id.map(|id| id.array),
         };
         if let Some(affinity) = planned.cpu_affinity.as_ref().filter(|affinity| affinity.cpus != state.cpus) {

@@ -34,20 +34,6 @@ impl Member {
         self.membership.exited_keys = keys;
     }
 
-    /// Names the members that ran on this machine before its reboot. A copy of the machine would name them too, so
-    /// they do not count as dead, and no signer learns of a loss. A candidate asks to join in place of one only if
-    /// writes could pause during its fill (journal/bugs/reboot-paused-writes.md).
-    pub fn set_rebooted_members(&mut self, keys: Vec<NodeKey>) {
-        self.membership.rebooted_keys = keys;
-        self.schedule_announcement();
-    }
-
-    pub(super) fn should_replace_rebooted_incumbent(&self) -> bool {
-        let incumbent = self.record.slots[self.slot.index()].member;
-        self.spare_limit <= u64::from(self.ranges.sector_count())
-            && incumbent.is_some_and(|member| self.membership.rebooted_keys.contains(&member.key))
-    }
-
     pub(in crate::member) fn has_seen_incumbent_exit(&self) -> bool {
         self.record.slots[self.slot.index()]
             .member

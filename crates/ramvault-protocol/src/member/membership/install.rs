@@ -137,8 +137,7 @@ impl Member {
     /// A candidate joins a vacant slot as a blank enclave does.
     fn should_join(&self) -> bool {
         let is_vacant = self.record.slots[self.slot.index()].member.is_none();
-        self.role == Role::Blank
-            || (self.role == Role::Prefilling && (is_vacant || self.should_replace_rebooted_incumbent()))
+        self.role == Role::Blank || (self.role == Role::Prefilling && is_vacant)
     }
 
     pub(in crate::member) fn schedule_announcement(&mut self) {

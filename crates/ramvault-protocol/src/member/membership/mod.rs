@@ -35,8 +35,6 @@ pub(super) struct Membership {
     dead_members: Option<DeadMembers>,
     /// See [`Member::set_exited_members`].
     exited_keys: Vec<NodeKey>,
-    /// See [`Member::set_rebooted_members`].
-    rebooted_keys: Vec<NodeKey>,
 }
 
 impl Membership {
@@ -51,7 +49,6 @@ impl Membership {
             incumbent: None,
             dead_members: None,
             exited_keys: Vec::new(),
-            rebooted_keys: Vec::new(),
         }
     }
 
