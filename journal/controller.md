@@ -105,5 +105,5 @@ It was no leak: each request has a new thread, and each heap keeps its peak. A d
 
 - If all five controllers are down, [backup controllers](bugs/nothing-healed-without-the-five-controllers.md) take over, up to 30 hosts in all.
 - No member hands over while three slots are down, even if only that frees their domain. Counting the successor toward the margin would lift that. But a successor may lack the last writes before the seal, which the nine other voters cannot decode once the incumbent has wiped itself. The swap would first need a proof that the successor has every write of the sealed segment. That is argued, and was not built.
-- A daemon of 0.3.0 sends no report. It heals by its own rule, for which new daemons still answer `GetHeartbeat`, and a slot returns to it from a new daemon's standby only after its upgrade.
+- A daemon of 0.3.0 sends no report. It heals by its own rule, for which new daemons still answer `GetHeartbeat`, and controllers [poll it](bugs/upgraded-standbys-did-not-heal.md).
 - A daemon still serves one volume. The state machines take arrays of any volumes in one group.

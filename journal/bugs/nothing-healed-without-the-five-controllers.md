@@ -10,6 +10,6 @@
 
 **Cost.** Healing starts 10 s later for each five that are silent, and a backup's grace period begins with its first report. The list ends at 30 hosts, which are the first slots of each group in turn.
 
-**Tests.** `the_slots_of_dead_hosts_get_standbys_although_all_controllers_are_among_them`, `an_upgraded_host_starts_a_standby_while_the_controllers_have_the_old_daemon` and `the_hosts_report_to_backup_controllers_only_while_no_earlier_one_answers`. The simulator's oracle no longer excuses dead controllers, and passed 3,000 seeds.
+**Tests.** `the_slots_of_dead_hosts_get_standbys_although_all_controllers_are_among_them` and `the_hosts_report_to_backup_controllers_only_while_no_earlier_one_answers`. The simulator's oracle no longer excuses dead controllers, and passed 3,000 seeds.
 
-**Still open.** With real daemons of 0.3.0 on all other hosts, the tester's case still did not heal within 95 s. The cause is not traced. The list has only hosts with slots, so it probably names no upgraded daemon. The test above has upgraded hosts in that list.
+That did not fix [the upgrade](upgraded-standbys-did-not-heal.md).

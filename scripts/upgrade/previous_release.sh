@@ -132,7 +132,6 @@ heal_between_releases() {
   for name in h1 h7; do
     kill_host "$name"
     wait_until "$new" status
-    # A slot returns from a new daemon's standby only to a new daemon.
     start_host "$new" "$name"
     wait_until query_status 'all(.arrays[].standbys[]; .is_free)'
     wait_until "$new" status
@@ -154,6 +153,23 @@ check_healing_with_new_controllers() {
 
 check_healing_with_old_controllers() {
   upgrade_some_hosts h6 h7
+}
+
+# The new daemons have too few slots to tell from their own reports that a host is dead.
+check_healing_with_only_new_standby_hosts() {
+  local HOST_COUNT=15 DOMAIN_COUNT=15 dead_host
+  start_hosts "$old"
+  wait_until "$old" create --arrays 1 --sectors 64 --standbys 1 --grace-seconds 2 --enclave initial-enclave
+  wait_until "$new" status --json
+  mapfile -t host_names < <(jq --raw-output '[.arrays[].standbys[].host] | unique[]' wait.log)
+  dead_host=$(jq --raw-output '[.arrays[0].members[].host] - [.arrays[].standbys[].host] | .[0]' wait.log)
+  upgrade_hosts "$new"
+  kill_host "$dead_host"
+  wait_until "$new" status
+  start_host "$old" "$dead_host"
+  wait_until query_status 'all(.arrays[].standbys[]; .is_free)'
+  wait_for_status "$new"
+  erase_volume "$new" --force
 }
 
 # The order of docs/upgrade.md.

@@ -11,7 +11,8 @@ use std::time::Duration;
 use ramvault_protocol::Timestamp;
 
 use crate::{
-    CONTROLLER_COUNT, Location, MESSAGE_LIFETIME, Orders, Plan, SlotActivity, SlotId, Stage, StandbyOrder,
+    CONTROLLER_COUNT, Location, MAX_CONTROLLER_COUNT, MESSAGE_LIFETIME, Orders, Plan, SlotActivity, SlotId,
+    Stage, StandbyOrder,
 };
 
 /// After this long without orders, a host also reports to the next backup controllers. It covers two reconnections.
@@ -49,7 +50,7 @@ pub struct HostAgent {
     /// The slots that `plan` gives this host.
     own_slots: BTreeSet<SlotId>,
     activations: Activations,
-    /// The result of [`Plan::rank_controllers`].
+    /// The result of [`Plan::rank_controllers`]. It ends with this host, unless it has that already.
     ranked_controllers: Vec<String>,
     /// How many of those get this host's reports, in addition to [`Plan::controllers`].
     backup_count: usize,
@@ -90,6 +91,11 @@ impl HostAgent {
             .filter(|(_, slot)| slot.host == self.name);
         self.own_slots = own_slots.map(|(id, _)| id).collect();
         self.ranked_controllers = plan.rank_controllers();
+        // All the others may run release 0.3.0, which has no controller.
+        if !self.ranked_controllers.is_empty() && !self.ranked_controllers.contains(&self.name) {
+            self.ranked_controllers.truncate(MAX_CONTROLLER_COUNT - 1);
+            self.ranked_controllers.push(self.name.clone());
+        }
         self.orders.retain(|controller, _| self.ranked_controllers.contains(controller));
         self.plan = plan;
         self.reconcile_activations(running);

@@ -22,6 +22,8 @@ struct Deployment {
     reports: BTreeMap<u8, Report>,
     agents: BTreeMap<u8, HostAgent>,
     controllers: BTreeMap<u8, Controller>,
+    /// Those with release 0.3.0, which open no session and follow no order.
+    old_hosts: BTreeSet<u8>,
     /// Each has a host and a controller.
     cut_links: BTreeSet<(u8, u8)>,
     /// The slots whose members answer a survey.
@@ -76,6 +78,7 @@ impl Deployment {
             controllers: [0, 11, 12].map(|host| (host, Controller::new(plan.clone()))).into(),
             plan,
             reports,
+            old_hosts: BTreeSet::new(),
             cut_links: BTreeSet::new(),
             live_slots: BTreeSet::new(),
             now: Timestamp::ZERO,
@@ -93,11 +96,17 @@ impl Deployment {
             {
                 let connected = Vec::from_iter(self.reports.iter().filter(|&(&host, _)| {
                     !self.cut_links.contains(&(host, name))
+                        && !self.old_hosts.contains(&host)
                         && self.agents[&host].get_controllers().contains(&name.to_string())
                 }));
                 connected
                     .iter()
                     .for_each(|(host, report)| controller.handle_report(self.now, &host.to_string(), report));
+                for (host, report) in &self.reports {
+                    if self.old_hosts.contains(host) && !connected.is_empty() {
+                        controller.handle_polled_report(self.now, &host.to_string(), report);
+                    }
+                }
                 controller.run_round(self.now);
                 for (host, _) in connected {
                     let orders = controller.get_orders(&host.to_string()).clone();
@@ -534,13 +543,34 @@ fn the_slots_of_dead_hosts_get_standbys_although_all_controllers_are_among_them(
     assert_eq!(deployment.list_activations().len(), 3, "the slots of the dead controllers have no standbys");
 }
 
+/// Gives host 13 a last standby and no slot. Only `upgraded_hosts` run a controller and an agent.
+fn start_during_upgrade(upgraded_hosts: &[u8]) -> Deployment {
+    let mut plan = create_plan(&[13]);
+    plan.groups[0].standbys.push(create_location(13, STANDBY_PORT));
+    let mut deployment = Deployment::start_with(plan);
+    deployment.reports.insert(13, Report::default());
+    deployment.agents.insert(13, HostAgent::new("13", deployment.plan.clone(), &[], &[]));
+    deployment.old_hosts = (0..=13).filter(|host| !upgraded_hosts.contains(host)).collect();
+    deployment.controllers =
+        upgraded_hosts.iter().map(|&host| (host, Controller::new(deployment.plan.clone()))).collect();
+    deployment.run_seconds(3 * GRACE_SECONDS);
+    assert_eq!(deployment.list_activations(), []);
+    deployment
+}
+
 /// A daemon of release 0.3.0 runs no controller, but the plan may list it as one.
 #[test]
 fn an_upgraded_host_starts_a_standby_while_the_controllers_have_the_old_daemon() {
-    let mut deployment = start_with_controllers(3..=6);
-    deployment.kill_host(9);
-    deployment.run_seconds(4 * GRACE_SECONDS);
-    assert_eq!(deployment.list_activations().len(), 1, "no upgraded host has started a standby");
+    for upgraded_hosts in [&[3, 4, 5, 6][..], &[6], &[13], &[0, 13]] {
+        let mut deployment = start_during_upgrade(upgraded_hosts);
+        deployment.kill_host(9);
+        deployment.run_seconds(GRACE_SECONDS + 3);
+        assert_eq!(
+            deployment.list_activations().len(),
+            1,
+            "none of {upgraded_hosts:?} has started a standby"
+        );
+    }
 }
 
 #[test]

@@ -134,7 +134,10 @@ impl<'a> GroupRound<'a> {
             let standby @ Location { host, .. } = &self.group.standbys[index];
             occupants[index].is_none_or(|slot| slot == id.slot)
                 && self.group.may_serve(standby, id)
-                && self.hosts.get(host).is_some_and(|view| !view.is_drained && !view.slots.contains_key(&id))
+                && self
+                    .hosts
+                    .get(host)
+                    .is_some_and(|view| !view.is_polled && !view.is_drained && !view.slots.contains_key(&id))
         };
         let (occupied, mut free): (Vec<_>, Vec<_>) =
             (0..occupants.len()).filter(is_eligible).partition(|&index| occupants[index].is_some());

@@ -17,6 +17,8 @@ use crate::{MESSAGE_LIFETIME, Orders, Plan, Report, SlotActivity, SlotId};
 /// A host's last report.
 struct HostView {
     report_time: Timestamp,
+    /// The host has no session with this controller, so it gets no order.
+    is_polled: bool,
     is_drained: bool,
     slots: BTreeMap<SlotId, SlotActivity>,
     survey: BTreeMap<SlotId, Option<u64>>,
@@ -56,8 +58,18 @@ impl Controller {
     }
 
     pub fn handle_report(&mut self, now: Timestamp, host: &str, report: &Report) {
+        self.store_report(now, host, report, false);
+    }
+
+    /// Takes the report of a host without a session, such as one of release 0.3.0, which only answers requests.
+    pub fn handle_polled_report(&mut self, now: Timestamp, host: &str, report: &Report) {
+        self.store_report(now, host, report, true);
+    }
+
+    fn store_report(&mut self, now: Timestamp, host: &str, report: &Report, is_polled: bool) {
         let view = HostView {
             report_time: now,
+            is_polled,
             is_drained: report.is_drained,
             slots: report.slots.iter().map(|activity| (activity.id, *activity)).collect(),
             survey: report.survey.iter().map(|answer| (answer.id, answer.join_segment)).collect(),

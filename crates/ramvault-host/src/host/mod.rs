@@ -30,6 +30,7 @@ use crate::{AddressTranslator, ClusterDirectory, Deployment, Supervisor, raise_d
 /// Further connections are closed at once. One that does not authenticate holds its thread for 5 s at most.
 const MAX_CONTROL_CONNECTIONS: usize = 64;
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const REPORT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(5);
@@ -124,6 +125,7 @@ impl Host {
         })?;
         if !host.service.is_local() {
             host.spawn_periodic_task("join-leases", LEASE_CHECK_INTERVAL, Service::renew_join_leases)?;
+            host.spawn_periodic_task("report-polls", REPORT_POLL_INTERVAL, Service::poll_reports)?;
             host.spawn_task("reports", |service, is_stopping| {
                 set_nice_offset(STATUS_NICE_OFFSET);
                 run_rounds(is_stopping, || service.run_report_round());

@@ -3,7 +3,7 @@
 //! Once per round a host sends its report, or `None` if that is unchanged, and gets its orders in reply.
 //! One thread serves all sessions of a daemon, of which a controller has one per host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -19,8 +19,11 @@ use tokio::time::timeout;
 
 use super::Service;
 use super::healing::IDLE_ROUND_INTERVAL;
+use super::synchronization::PEER_TIMEOUT;
 use crate::SlotId;
-use crate::control::{ChannelError, ControlChannel, SessionChannel, generate_random_id};
+use crate::control::{
+    ChannelError, ControlChannel, Request, SessionChannel, generate_random_id, query_hosts,
+};
 use crate::deployment::MAX_HOST_COUNT;
 
 /// Either side closes a session that is silent for this long.
@@ -179,6 +182,34 @@ impl Service {
         };
         sessions.report.send_replace(Arc::new(self.create_activity_report()));
         start_time + plan.get_round_interval()
+    }
+
+    /// Gives a controller that has a session the reports of the hosts that have none, if any host may run release
+    /// 0.3.0. The layout lists no key for such a host.
+    pub fn poll_reports(&self) {
+        let Some(layout) = self.get_layout() else { return };
+        let volume = self.sessions.volume.lock();
+        let Some(volume_state) = volume.as_ref().filter(|volume| !volume.session_ids.is_empty()) else {
+            return;
+        };
+        let (volume_id, plan) = (volume_state.volume_id, volume_state.plan.clone());
+        let mut hosts = BTreeSet::from_iter(plan.groups.iter().flat_map(Group::iter_hosts));
+        if hosts.iter().all(|&host| layout.host_keys.contains_key(host)) {
+            return;
+        }
+        hosts.retain(|&host| !volume_state.session_ids.contains_key(host));
+        drop(volume);
+        let results =
+            query_hosts(self.create_peer_clients(|host| hosts.contains(host)), PEER_TIMEOUT, |client| {
+                Ok((client.host.name.clone(), client.send_request::<Report>(Request::GetHeartbeat)?))
+            });
+        let mut volume = self.sessions.volume.lock();
+        let Some(volume) = volume.as_mut().filter(|volume| volume.volume_id == volume_id) else { return };
+        for (host, report) in results.into_iter().flatten() {
+            if !volume.session_ids.contains_key(&host) {
+                volume.controller.handle_polled_report(self.sessions.get_time(), &host, &report);
+            }
+        }
     }
 
     /// Has new orders end the calling thread's wait for its next round.
