@@ -28,7 +28,7 @@ With ample memory, the plans of 660 fleets and policies (5 to 59 hosts, 3 or mor
 
 - The first version also refused to add a volume to a running group that was narrower than the fleet now permits. The new group took the enclaves of the running volume's standbys, which fell from 9 to 3, and a dead host no longer healed. That part is undone.
 - `--hosts-from` counted 9 unused hosts of one domain as 9, and put a home on 7 hosts, as 0.4.0 does. It now counts at most the domain's limit: `an_added_volume_shares_enclaves_if_the_unused_hosts_are_mostly_in_one_domain`.
-- On 7 large and 9 small hosts, the wider plan has no standbys. That stays, because the narrow plan lost data with two failures.
+- On 7 large and 9 small hosts, the wider plan has no standbys. That stays, because the narrow plan lost data with two failures, and [no plan has both](#spread-or-standbys).
 - With a domain of one host, 4,096 arrays took 8 s of CPU on 90 hosts. The search divided the arrays for each group count, also for those that it skipped or that exceed the hosts' enclaves. It now takes 0.06 s.
 
 **Second fix.** If small hosts could not hold their share even at the least reserve, `create` still concentrated an array, and so did `move` and an added volume. `status` checked only the domain limit, and `rebalance` only the loads.
@@ -54,3 +54,16 @@ The measure is now the host tolerance: how many hosts, whichever they are, hold 
 A `rebalance` does not credit the memory that its own moves free, so full hosts may need a second run. It cannot exchange enclaves between hosts that are all full.
 
 **Tests.** `no_command_concentrates_an_array_without_consent_and_a_rebalance_spreads_it`, `a_dead_host_is_evacuated_although_that_concentrates_an_array`, `the_max_host_tolerance_equals_that_of_an_exhaustive_search`, the tests of `placement/spread`, and `the_spare_limit_is_lowered_before_a_small_host_is_left_out`.
+
+## Spread or standbys
+
+Some fleets have no placement with both. Let one member of every array need M bytes at the least reserve, and take 7 large hosts and 9 with 2/3 M each, all with a limit of 3 enclaves.
+
+1. An array on 13 hosts has at least 6 members on small ones. That takes 6 M, which is all their memory. So each array has exactly 6 there, and a member on each large host.
+2. One group needs M on a small host. So do two, because their two sets of 6 among 9 hosts overlap. That leaves three groups or more.
+3. Each large host then runs 3 enclaves, and each small one is full, so no host can take a standby.
+
+A standby thus costs a host failure that the array would otherwise survive, and a slot that stays down until a `move` is the lesser harm. `create` warns of it.
+On a fleet between that one and an ample one, a lower reserve can make fewer groups fit, and so free enclaves for standbys. `create` does not choose that, because a [reduced reserve pauses writes](reboot-paused-writes.md); `--spare-limit` does.
+
+`a_volume_that_is_spread_over_small_hosts_has_a_standby` has that fleet, and is expected to fail.

@@ -4,8 +4,8 @@ use super::*;
 use crate::placement::groups::GroupPlan;
 use crate::placement::tests::{LITERAL, SHARED, create_hosts, create_shapes};
 use crate::placement::{
-    GroupingPolicy, HostedGroup, PlacedEnclave, check_volume_tolerance, plan_added_volume, plan_rebalance,
-    plan_volume,
+    GroupingPolicy, HostedGroup, PlacedEnclave, Planner, StandbyDemand, check_volume_tolerance,
+    place_standbys, plan_added_volume, plan_rebalance, plan_volume,
 };
 
 const ARRAY_COUNT: u64 = 65;
@@ -173,4 +173,32 @@ fn a_rebalance_attains_the_host_tolerance_of_every_grown_fleet() {
             assert_eq!(result, Ok(()), "from {old_count} to {new_count} hosts in {domain_count} domains");
         }
     }
+}
+
+/// Plans 66 members of 1 byte per slot on 7 large and 9 small hosts, and returns the number of standbys that fit.
+fn count_standbys_beside_small_hosts(small_bytes: u64) -> usize {
+    let mut hosts = create_hosts([vec![1000; 7], vec![small_bytes; 9]].concat().into_iter().enumerate());
+    let plan_arrays = |shapes: &[ArrayShape]| plan_volume(shapes, &hosts, SHARED);
+    let (_, plan) = plan_widest_spread(&[create_shapes(65, 1)], plan_arrays).unwrap();
+    assert_eq!(count_min_spread(&plan.groups, &hosts).0, 13);
+    hosts.iter_mut().for_each(|host| host.enclave_limit = plan.enclave_limit);
+    let create_demand = |group: &GroupPlan| {
+        let enclave_bytes = group.arrays.len() as u64;
+        let slots = Vec::from_iter(group.hosts.iter().map(|name| {
+            let host = hosts.iter_mut().find(|host| host.name == *name).unwrap();
+            host.charge_enclave(enclave_bytes);
+            host.get_location()
+        }));
+        StandbyDemand { enclave_bytes, domain_limit: 3, siblings: slots.clone(), slots, ..Default::default() }
+    };
+    let demands = plan.groups.iter().map(create_demand).collect();
+    place_standbys(Planner { candidates: hosts, domain_limit: 3 }, demands, 1, false).standbys.len()
+}
+
+/// Open bug without a fix: journal/bugs/small-hosts-concentrated-arrays.md.
+#[test]
+#[should_panic(expected = "the volume has no standby")]
+fn a_volume_that_is_spread_over_small_hosts_has_a_standby() {
+    assert!(count_standbys_beside_small_hosts(1000) > 0, "large hosts have no capacity for a standby");
+    assert!(count_standbys_beside_small_hosts(44) > 0, "the volume has no standby");
 }
