@@ -49,7 +49,8 @@ pub fn format_memory_warning(status: &ClusterStatus) -> Option<String> {
 
 pub fn format_retired_hosts(status: &ClusterStatus) -> Option<String> {
     let names = status.list_running_retired_hosts();
-    let advice = "they get no new member or standby until `ramvault readmit-host` names them";
+    let advice = "they get no new member or standby, and no vote on the layout if they were declared dead, until \
+                  `ramvault readmit-host` names them";
     (!names.is_empty()).then(|| format!("retired hosts: {}; {advice}", names.join(", ")))
 }
 
