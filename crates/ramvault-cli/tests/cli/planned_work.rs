@@ -8,7 +8,10 @@ mod other_volumes;
 mod restored_files;
 mod voter_locations;
 
+use std::io::Write;
 use std::net::TcpListener;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,6 +20,7 @@ use crate::support::privileges::{create_fleet, run_in_namespaces};
 use crate::support::updates::UpdateLoad;
 use crate::support::{
     ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until,
+    wait_with_timeout,
 };
 use ramvault_host::{Build, Cluster, ClusterStatus, HOLD_DRAIN_STEP, MemberState, UpgradeOptions};
 use voter_locations::{SLOW_REFILL_RATE, create_volume_with_spare_host, start_with_spare_host};
@@ -366,6 +370,28 @@ fn a_drain_whose_last_request_gets_no_answer_says_that_the_host_may_stay_drained
     };
     let error = cluster.cluster().drain_host("h0", Some(0), TIMEOUT, &kill_daemon).unwrap_err();
     assert!(error.to_string().contains("may stay drained until `--undrain`"), "{error:#}");
+}
+
+/// Open bug without a safe fix: journal/bugs/killed-drain-stays.md.
+#[test]
+#[should_panic(expected = "timed out waiting until the unreported drain has ended")]
+fn a_drain_that_is_killed_after_its_last_request_ends() {
+    let (cluster, hosts) = start_deployment(5);
+    // A full socket as stdout blocks the command before it reports its success.
+    let (mut stdout, _reader) = UnixStream::pair().unwrap();
+    stdout.set_nonblocking(true).unwrap();
+    while stdout.write(&[0]).is_ok() {}
+    stdout.set_nonblocking(false).unwrap();
+    let mut command = cluster.command("restart-host");
+    let mut process =
+        command.args(["h0", "--drain", "--margin", "0"]).stdout(OwnedFd::from(stdout)).spawn().unwrap();
+    wait_until("the drain is held", || hosts[0].directory().get_drain_path("h0").unwrap().exists());
+    process.kill().unwrap();
+    assert!(!process.wait().unwrap().success());
+    // The lease of a drain lasts 10 s.
+    wait_with_timeout("the unreported drain has ended", Duration::from_secs(15), || {
+        !cluster.get_status().hosts[0].is_drained
+    });
 }
 
 #[test]
