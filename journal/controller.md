@@ -104,6 +104,6 @@ It was no leak: each request has a new thread, and each heap keeps its peak. A d
 ## Limits
 
 - If all five controllers are down, [backup controllers](bugs/nothing-healed-without-the-five-controllers.md) take over, up to 30 hosts in all.
-- No member hands over while three slots are down, even if only that frees their domain. Counting the successor toward the margin would lift that. But a successor may lack the last writes before the seal, which the nine other voters cannot decode once the incumbent has wiped itself. The swap would first need a proof that the successor has every write of the sealed segment. That is argued, and was not built.
+- No member hands over while three slots are down, even if only that frees their domain. Counting the successor toward the margin was tried, and frees the domain. But in a schedule in which the successor dies after its promise, the record lists it, the incumbent wipes itself, and the array is lost with nine members; without that change it keeps serving. No message can prove that the successor is alive when the record is decided, so the incumbent would have to keep its shards and be able to return, which no record permits. The oracle's exemption stays with the bug.
 - A daemon of 0.3.0 sends no report. It heals by its own rule, for which new daemons still answer `GetHeartbeat`, and controllers [poll it](bugs/upgraded-standbys-did-not-heal.md).
 - A daemon still serves one volume. The state machines take arrays of any volumes in one group.

@@ -29,6 +29,7 @@ A vacant or silent slot keeps its domain: its member may be alive, and its host 
 
 - A retired host can still refill its former slot if its domain has capacity. That adds redundancy, but the layout does not list the voter, and it may take the capacity of a standby.
 - Two slots that are down cannot trade two full domains, which takes three unfinished moves to plan. Admitting the first on the second's promise would list four members, one only silent. With 5 domains one always has capacity, so a `move` resolves it.
+  An exchange in one record was tried: voters paired two refused requests, and a proposer dropped the pair if only one was in its record. Two joiners or two candidates then voted after one seal. But with one candidate's fill stalled, the other's promise caused 87 seals in 60 s, each of which stalls the writer. It was undone. Asking for promises only once both are ready may avoid that, and was not tried.
 - A host that misses a layout takes no slot of another domain until it has caught up (see below).
 - An upgraded volume has no ids until its last member of 0.3.0 has left, so it still needs leases until then. See [below](#the-upgrade-window).
 

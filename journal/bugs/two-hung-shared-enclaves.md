@@ -7,6 +7,7 @@ Neither may be killed: the first has voters that no record has replaced, and the
 
 **Effect.** Each array of the group lacks one member, and the host replaces no other enclave. No shard is lost. Standbys take the slots if the volume has any.
 
-**Not tried.** An unsealed majority that still lists the first enclave's member would show that the candidate is no member. That weakens the rule for a kill, and needs its own argument that the silent voter is not handing over.
+**Rejected.** An unsealed majority that still lists the first enclave's member seemed to show that the candidate is no member, and may be killed. A simulator schedule refutes that. The candidate had promised its swap, and the `Prepare` messages were delayed, so 11 voters were unsealed when it was killed.
+The next record listed the dead candidate, and the silent voter wiped itself when it resumed. The kill thus turns a pause into a loss. Neither hung enclave can tell whether that promise exists, so the host would first need a seal that voids it, for which it has no request.
 
 **Test.** `a_hung_shared_enclave_is_replaced_although_its_successor_hangs_too`.
