@@ -233,6 +233,7 @@ impl<C> VolumeState<C> {
 
     /// Fails every open and future operation, and wipes the sectors in memory, except those of `keep_fenced_values`.
     pub(super) fn fail_volume(&mut self, error: VolumeError) {
+        self.finish_adoption();
         self.fail_open_operations(&error);
         self.fail_snapshots(&error);
         self.complete_lifecycle_call(Err(convert_error_after_send(&error)));

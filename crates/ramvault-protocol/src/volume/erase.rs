@@ -46,6 +46,9 @@ impl<C> VolumeState<C> {
         self.check_stable_wait_limit(cache)?;
         self.write_back_sector(key);
         self.sectors.wipe_old_values(key);
+        if let Some(values) = &mut self.migrated_values {
+            values.take_value(self.sectors[key].sector.into());
+        }
         self.send_stable_wait(home, id);
         self.send_stable_wait(cache, id);
         self.wait_for_target_erasure(id, self.sectors[key].sector);

@@ -44,7 +44,7 @@ struct KeptArray {
 }
 
 pub(super) struct FencedValues {
-    sectors: SectorTable,
+    pub sectors: SectorTable,
     cache_array: usize,
     /// Not empty.
     kept_arrays: BTreeMap<usize, KeptArray>,
@@ -250,12 +250,7 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// Call once the target of an online migration is active. Each of its arrays has just shown a quorum.
-    pub fn release_migrated_values(&mut self) {
-        (0..self.arrays.len()).for_each(|array| self.release_fenced_array(array));
-    }
-
-    fn release_fenced_array(&mut self, array: usize) {
+    pub(super) fn release_fenced_array(&mut self, array: usize) {
         if self.fenced_values.as_mut().and_then(|values| values.kept_arrays.remove(&array)).is_none() {
             return;
         }

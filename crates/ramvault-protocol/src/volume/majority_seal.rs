@@ -28,6 +28,7 @@ impl<C> VolumeState<C> {
             let array = self.layout.get_array_name(array);
             return self.fail_volume(super::InvalidArgument::RecoveredDuringMigration { array }.into());
         }
+        self.finish_adoption();
         self.protect_values(array);
         self.start_scan(array, ScanPurpose::Restore);
         // The commit of an open write that the seal has kept proves only its header. So it frees no line and answers no caller.

@@ -37,6 +37,7 @@ mod location_set;
 mod lock;
 mod lock_scan;
 mod majority_seal;
+mod migrated_values;
 mod offer;
 mod old_value;
 mod only_copy;
@@ -86,6 +87,7 @@ pub use layout::{
 pub use lifecycle::AttachCondition;
 pub use lines::Backlog;
 pub use listing::LISTING_PAGE_SECTORS;
+pub use migrated_values::MigratedValues;
 pub use offer::{CopyOutcome, MAX_OFFERED_COPIES, OfferMode};
 pub use operation::{
     Body, Completion, MAX_BATCH_SECTORS, Operation, OperationId, Outcome, SectorContent, SectorValue,

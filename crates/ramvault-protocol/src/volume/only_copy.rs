@@ -74,6 +74,7 @@ impl<C> VolumeState<C> {
     /// after the next event.
     pub fn poll_permission_to_drop_values(&mut self, now: Timestamp) -> bool {
         self.advance_clock(now);
+        self.finish_adoption();
         if self.get_only_copy_count() > 0 {
             return false;
         }

@@ -237,6 +237,12 @@ impl SectorTable {
         Some(value)
     }
 
+    /// Only for a fenced volume. Returns `None` if the table has a read cache.
+    pub fn take_resident_values(&mut self) -> Option<ResidentValues> {
+        let Retention::All(values) = &mut self.retention else { return None };
+        Some(std::mem::take(values))
+    }
+
     /// Returns the value that the home of `sector` stores, if it has a body and no line is known to replace it.
     pub fn find_home_body(&self, sector: u32, location: HomeLocation) -> Option<&SectorValue> {
         match self.find_key(sector).map(|key| &self[key]) {

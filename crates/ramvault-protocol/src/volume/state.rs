@@ -17,6 +17,7 @@ use super::header_scan::HeaderScans;
 use super::lifecycle::LifecycleChange;
 use super::lines::LinePool;
 use super::majority_seal::LineCopies;
+use super::migrated_values::MigratedValues;
 use super::offer::OfferRead;
 use super::only_copy::QuorumCheck;
 use super::pool::Pool;
@@ -103,6 +104,8 @@ pub struct VolumeState<C> {
     /// The sum over the homes' `evicted_entries`.
     pub(super) evicted_entry_count: usize,
     pub(super) fenced_values: Option<Box<FencedValues>>,
+    /// The values of an online migration's source that are yet to enter `sectors`.
+    pub(super) migrated_values: Option<Box<MigratedValues>>,
     /// For each load that waits for a copy of a lost body, that body's header.
     pub(super) lost_headers: BTreeMap<EntryKey, Header>,
     pub(super) snapshots: Snapshots<C>,
@@ -170,6 +173,7 @@ impl<C> VolumeState<C> {
             refusing_array_count: 0,
             evicted_entry_count: 0,
             fenced_values: None,
+            migrated_values: None,
             lost_headers: BTreeMap::new(),
             snapshots: Snapshots::default(),
             snapshot_header_reads: Pool::with_capacity(0),

@@ -33,7 +33,7 @@ impl<C> VolumeState<C> {
             self.recovery_deadline,
             call_deadline,
             self.snapshots.get_deadline(self.now),
-            (!self.sectors.is_wiped()).then_some(self.now),
+            (!self.sectors.is_wiped() || self.migrated_values.is_some()).then_some(self.now),
             // Without a cache array, `poll_command` completes calls, and no event follows.
             (self.is_cache_skipped() && !self.completions.is_empty()).then_some(self.now),
             self.fenced_values.as_ref().filter(|values| values.has_pending_wipe()).map(|_| self.now),
@@ -45,6 +45,7 @@ impl<C> VolumeState<C> {
         self.advance_clock(now);
         self.sectors.continue_wipe();
         self.continue_fenced_wipe();
+        self.continue_adoption();
         self.finish_survey_if_complete();
         self.continue_standby();
         self.expire_attach();

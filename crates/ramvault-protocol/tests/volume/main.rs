@@ -6,6 +6,7 @@ mod eviction;
 mod limits;
 mod losses;
 mod majority_seal;
+mod migrated_values;
 mod model;
 mod only_copy;
 mod ordering;

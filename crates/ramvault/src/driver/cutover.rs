@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use ramvault_protocol::volume::{ExportCommand, Operation, VolumeStatus};
+use ramvault_protocol::volume::{ExportCommand, MigratedValues, Operation, VolumeStatus};
 use ramvault_protocol::{Lifecycle, Timestamp};
 
 use super::call::{Call, Input, Request};
+use super::memory_watch::MemoryWatch;
 use super::owner::Owner;
 use super::{Driver, mailbox};
 use crate::operation::{OutcomeReceiver, OutcomeSender};
@@ -20,6 +21,8 @@ pub(super) enum MigrationInput {
     Operation(Operation, OutcomeSender),
     /// The sender is dropped when the volume thread has passed on its last call.
     HandOver(Arc<Driver>, oneshot::Sender<()>),
+    /// From the predecessor, before its first call.
+    AdoptValues(Box<MigratedValues>),
 }
 
 /// `Driver::admit_call` bounds the held calls, which still count as open.
@@ -142,10 +145,19 @@ impl Owner {
                             .submit_for_migration(Operation::Export(ExportCommand::InheritTarget(target))),
                     );
                 }
+                if let Some(values) = self.volume.take_migrated_values() {
+                    successor.send_input(Input::Migration(MigrationInput::AdoptValues(values)));
+                }
                 assert!(self.volume.is_holding_calls() && self.driver.successor.set(successor).is_ok());
                 self.cutover.hand_over_sender = Some(sender);
-                self.volume.release_migrated_values();
                 self.forward_held_inputs(now);
+            }
+            MigrationInput::AdoptValues(values) => {
+                // The target may not have fitted beside the source, whose memory it now takes over.
+                if values.has_whole_volume() && !self.volume.get_config().keep_volume_in_memory {
+                    self.memory_watch.iter().for_each(MemoryWatch::report_kept_volume);
+                }
+                self.volume.adopt_migrated_values(values);
             }
         }
     }

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ const FIT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct MemoryWatch {
     sender: mpsc::Sender<()>,
     has_started: bool,
+    has_adopted_volume: Arc<AtomicBool>,
 }
 
 impl MemoryWatch {
@@ -34,19 +36,26 @@ impl MemoryWatch {
         is_kept: bool,
     ) -> io::Result<Self> {
         let (sender, receiver) = mpsc::channel();
+        let has_adopted_volume = Arc::new(AtomicBool::new(false));
+        let adoption_flag = Arc::clone(&has_adopted_volume);
         let run_thread = move || {
             let reserve_bytes = get_reserve_bytes(sector_count);
             receiver.recv().ok()?;
             watch_memory(
                 is_kept,
-                || count_fitting_sectors(&addresses) >= sector_count,
+                || adoption_flag.swap(false, Relaxed) || count_fitting_sectors(&addresses) >= sector_count,
                 || reserve_bytes > 0 && read_available_bytes().is_some_and(|bytes| bytes < reserve_bytes),
                 |interval| (receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout)).then_some(()),
                 |should_keep| driver.send_input(Input::KeepVolume(should_keep)),
             )
         };
         std::thread::Builder::new().name("ramvault-memory".into()).spawn(run_thread)?;
-        Ok(Self { sender, has_started: false })
+        Ok(Self { sender, has_started: false, has_adopted_volume })
+    }
+
+    /// Ends the wait for the volume to fit, because it is in memory already. The watch for a shortage then begins.
+    pub fn report_kept_volume(&self) {
+        self.has_adopted_volume.store(true, Relaxed);
     }
 
     /// Call once the volume serves its callers.
@@ -67,7 +76,10 @@ fn watch_memory(
     mut keep_volume: impl FnMut(bool),
 ) -> Option<()> {
     if !is_kept || is_memory_short() {
-        keep_volume(false);
+        // This input could otherwise follow a migration's hand-over, and free the adopted values.
+        if is_kept {
+            keep_volume(false);
+        }
         while !does_volume_fit() {
             sleep(FIT_INTERVAL)?;
         }
@@ -99,7 +111,7 @@ mod tests {
 
     #[test]
     fn a_volume_is_kept_once_it_fits_and_freed_for_good_at_a_shortage() {
-        assert_eq!(list_decisions(false, &[19, 5, 20, 10, 9, 30]), [(0, false), (2, true), (4, false)]);
+        assert_eq!(list_decisions(false, &[19, 5, 20, 10, 9, 30]), [(2, true), (4, false)]);
         assert_eq!(list_decisions(true, &[15, 10, 9, 30]), [(2, false)]);
     }
 

@@ -74,6 +74,27 @@ fn a_fourth_loss_of_both_volumes_in_a_cutover_loses_no_sector() {
 }
 
 #[test]
+fn a_fourth_loss_of_the_target_after_the_cutover_loses_no_sector() {
+    for keep_volume_if_it_fits in [false, true] {
+        let source = TestCluster::start(1, SECTOR_COUNT);
+        let target = source.start_target(1, SECTOR_COUNT);
+        block_on(fill_home(&source).close()).unwrap();
+        let options = Options { attach_timeout: TIMEOUT, keep_volume_if_it_fits, ..Options::default() };
+        let volume = source.attach_with_options(options).unwrap();
+        wait_until("the volume is loaded", || (0..SECTOR_COUNT).all(|sector| volume.read(sector).wait().is_ok()));
+        migrate_with_interruption(&volume, &target, MigrationStep::Copy, &AtomicBool::new(false), || ())
+            .unwrap();
+        wait_until_spares_are_freed(&target);
+        crash_home(&target);
+        recover_home(&target);
+        block_on(volume.close()).unwrap();
+        let successor = target.attach();
+        assert!(successor.read(0).wait().is_ok(), "the signer had no copy after the cutover");
+        assert_no_sector_is_lost(&successor);
+    }
+}
+
+#[test]
 fn a_source_home_without_a_quorum_holds_neither_the_cutover_nor_the_close_back() {
     let source = TestCluster::start(1, SECTOR_COUNT);
     let (target, volume) = (source.start_target(1, SECTOR_COUNT), start_loaded_signer(&source));
