@@ -8,7 +8,7 @@ Found by a model tester. One transfer followed the last backup of the payer's vo
 
 **Cost.** Up to 1.3 KB of the channel's sector. The new field is last, so an existing channel reads it from its padding as unknown; that slot is unprotected until its next transfer.
 
-**Test.** `a_transfer_from_a_restored_channel_does_not_pass_for_an_earlier_one`.
+**Test.** `a_restored_channel_is_credited_only_in_a_later_epoch_and_only_once`.
 
 ## Slots that release 0.4.0 decided
 
@@ -24,8 +24,18 @@ Found by a model tester. One transfer followed the last backup of the payer's vo
 
 **Test.** `a_decision_of_release_4_settles_only_a_transfer_that_that_release_has_started`.
 
-## Still open: the transfer stays pending
+## The transfer stayed pending
 
-The payer could give a refused transfer the payee's next number. But a backup can also hold a pending transfer that the payee has credited since, and whose slot has moved on. The payee keeps only each slot's last transfer, so it refuses both alike, and the second would be credited twice. Telling them apart needs a step at the restore that marks the channel and judges its pending transfers, and the restored balances need the same reconciliation. This was argued, and nothing was built.
+The payer could give a refused transfer the payee's next number. But a backup can also hold a pending transfer that the payee has credited since, and whose slot has moved on. The payee refuses both alike, and the second would be credited twice.
 
-`a_new_transfer_settles_after_a_restore_of_its_channel` is expected to fail.
+**Fix.** A new transfer's number is at least its signer's epoch times 2^32, and the payee also accepts the first number of a later epoch. A restore raises the epoch, so new transfers pass, and restored ones keep their old numbers. The host gains nothing against a restored payee: it could already replay the forgotten requests in their order.
+
+**Cost.** A payee of 0.4.0 refuses such a number, so a new payer's transfers stay pending until that payee is upgraded.
+
+**Tests.** `a_new_transfer_settles_after_a_restore_of_its_channel` and `a_restarted_payer_reaches_a_restored_payee`.
+
+## Still open: a restored payee
+
+A request whose number skips within an epoch is refused until the payer restarts, and stays pending. No rule of the payee can settle it. Take two histories: the payer starts the transfer after the restore, or the payee had credited it just before the loss, to a wallet on a home that survived. The restored channel and the request are the same in both, and the first needs a credit that the second must not get.
+
+`a_running_payer_reaches_a_restored_payee` is expected to fail.

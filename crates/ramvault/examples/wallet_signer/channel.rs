@@ -3,6 +3,8 @@
 //! A transfer has three steps. Each must commit together with its wallet before its result leaves the signer.
 //! A slot carries one transfer at a time, and is reused only after step 3. So the payee's end needs to
 //! remember only the last decision of each slot, and any lower sequence number is a replay.
+//!
+//! The high half of a sequence number is the payer's epoch. A restore raises the epoch, so no number is used twice.
 
 use anyhow::{Context, bail, ensure};
 use ramvault::VolumeId;
@@ -14,6 +16,7 @@ use crate::wallet::{LimitReached, Payment, Wallet};
 
 /// The limit on pending transfers in each direction. The slots take at most 3.3 KB of the sector.
 pub const SLOT_COUNT: usize = 32;
+const EPOCH_SHIFT: u32 = 32;
 const FORMAT_TAG: [u8; 8] = *b"channel1";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -71,13 +74,14 @@ impl Channel {
         Ok(postcard::from_bytes(data)?)
     }
 
-    /// Step 1, at the payer: debits it, once. Returns the request to send for as long as `payment` is pending.
+    /// Step 1, at the payer: debits it, once. Returns the request to send. `payment` must be new or pending.
     pub fn start_transfer(
         &mut self,
         payer: &mut Wallet,
         payment: &Payment,
         payee: u64,
-    ) -> anyhow::Result<Option<Envelope>> {
+        epoch: u32,
+    ) -> anyhow::Result<Envelope> {
         let Payment { wallet, idempotency_key, amount, .. } = *payment;
         let transfer = Transfer { payer: wallet, idempotency_key, payee, amount };
         if payer.find_state(payment)?.is_none() {
@@ -89,11 +93,14 @@ impl Channel {
                 ))
             })?;
             let slot = &mut self.outgoing[index];
-            *slot = OutgoingSlot { sequence_number: slot.sequence_number + 1, pending: Some(transfer) };
+            let sequence_number = (slot.sequence_number + 1).max(u64::from(epoch) << EPOCH_SHIFT);
+            *slot = OutgoingSlot { sequence_number, pending: Some(transfer) };
             self.needs_matched_reply[index] = true;
         }
         let request = self.list_pending().find(|request| request.transfer == transfer);
-        request.map(|request| Envelope::authenticate(request, &self.key)).transpose()
+        let request =
+            request.context("the channel lacks this pending transfer, as after a restore from a backup")?;
+        Envelope::authenticate(request, &self.key)
     }
 
     /// Steps 2 and 3. `wallet` is the one that [`get_wallet_index`] names, if it exists. Returns the reply to send.
@@ -127,7 +134,10 @@ impl Channel {
         let slot = &mut self.incoming[usize::from(request.slot_index)];
         let decided_transfer = &mut self.decided_transfers[usize::from(request.slot_index)];
         let sequence_number = request.sequence_number;
-        if sequence_number == slot.sequence_number + 1 {
+        let starts_epoch = sequence_number.trailing_zeros() >= EPOCH_SHIFT;
+        if sequence_number == slot.sequence_number + 1
+            || (starts_epoch && sequence_number > slot.sequence_number)
+        {
             let is_credited = payee.is_some_and(|payee| payee.credit(request.transfer.amount).is_ok());
             *slot = IncomingSlot { sequence_number, is_credited };
             *decided_transfer = Some(request.transfer);
@@ -159,8 +169,13 @@ impl Channel {
         let slot = &mut self.outgoing[usize::from(reply.slot_index)];
         // A wallet pays a key once, so the transfer identifies the reply. Its sequence number would not: a fenced
         // signer can have given the same number to a transfer that never commits.
-        let transfer = slot.pending.take_if(|transfer| *transfer == reply.transfer);
+        let transfer = slot.pending.filter(|transfer| *transfer == reply.transfer);
         let transfer = transfer.context("the reply's transfer is already settled")?;
+        ensure!(
+            payer.is_pending(transfer.idempotency_key),
+            "the payer lacks this pending transfer, as after a restore from a backup"
+        );
+        slot.pending = None;
         if is_credited {
             payer.assign_counter(transfer.idempotency_key);
         } else {

@@ -146,6 +146,10 @@ impl Wallet {
         Ok(None)
     }
 
+    pub fn is_pending(&self, key: u64) -> bool {
+        self.pending_keys.contains(&key)
+    }
+
     /// A key below all receipts may be one whose receipt was dropped. Paying it could pay twice.
     fn is_key_expired(&self, key: u64) -> bool {
         self.receipts.len() == MAX_RECEIPTS && self.receipts.range(..=key).next().is_none()
