@@ -16,6 +16,8 @@ That fix recorded nothing, because a line would make every signer without backup
 
 **Cost.** After deleting such a directory on purpose, the operator must create it again. The error names it.
 
-**Still open.** A machine's first export to a directory reads the same for an unmounted disk as for a new one.
+**Third fix.** A first export also refuses if `/etc/fstab` lists the directory's mount point, and the kernel has no such mount. Creating the volume's subdirectory overrides that.
 
-**Tests.** `export_refuses_the_signers_backup_directory_if_it_is_gone`, `an_export_refuses_the_unmounted_disk_of_an_earlier_export`, and `the_first_export_of_a_machine_refuses_an_unmounted_disk`, which is expected to fail.
+**Still open.** For a disk that is mounted by hand or by a unit file, `export` cannot tell. Take two machines: on one the path is an empty mount point, and on the other an empty directory on the intended disk. The arguments, the files and both mount tables are the same. So is any record in the volume, because two machines may use one path on their own disks. A rule that refuses the first therefore refuses every first export on the second. An option that permits it would stay in a scheduled command, and protect nothing.
+
+**Tests.** `export_refuses_the_signers_backup_directory_if_it_is_gone`, `an_export_refuses_the_unmounted_disk_of_an_earlier_export`, `a_configured_mount_point_without_a_mount_is_found`, and `the_first_export_of_a_machine_refuses_an_unmounted_disk`, which is expected to fail.

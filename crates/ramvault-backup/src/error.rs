@@ -42,6 +42,12 @@ pub enum BackupError {
         directory.display()
     )]
     VanishedDirectory { directory: PathBuf },
+    #[error(
+        "{} is a mount point in /etc/fstab, and is not mounted. Mount it, or create the directory {} to export below it",
+        mount_point.display(),
+        directory.display()
+    )]
+    UnmountedDisk { mount_point: PathBuf, directory: PathBuf },
     #[error("it is published, but lacks {missing_count} sectors whose home arrays did not answer")]
     Incomplete { missing_count: u64 },
     #[error("another process has published {} first", path.display())]

@@ -31,6 +31,7 @@ mod fallback;
 mod keys;
 mod loop_state;
 mod manifest;
+mod mount_table;
 mod options;
 mod part;
 mod reader;

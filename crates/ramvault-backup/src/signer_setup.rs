@@ -13,6 +13,7 @@ use std::time::Duration;
 use ramvault::{BackupPolicy, Credential, ManifestVerifyingKey, VolumeId};
 use ramvault_codec::compute_digest;
 
+use crate::mount_table::find_unmounted_ancestor;
 use crate::staging::create_directory;
 use crate::{BackupArguments, BackupError, BackupOptions, Catalog};
 
@@ -118,10 +119,14 @@ impl BackupOptions {
     }
 
     /// Like [`prepare_directory`](Self::prepare_directory), but fails if a signer or an export on this machine
-    /// has recorded the directory beside `credential_path` and it is gone. An export's own record refuses no signer.
+    /// has recorded the directory beside `credential_path` and it is gone, or if `/etc/fstab` lists its disk and that is
+    /// not mounted. An export's own record refuses no signer.
     pub fn prepare_export(&self, credential: &Credential, credential_path: &Path) -> Result<(), BackupError> {
         let registry = Registry::new(credential, credential_path);
-        registry.check_directory(self)?;
+        let directory = registry.check_directory(self)?;
+        if let Some(mount_point) = find_unmounted_ancestor(&directory).filter(|_| !directory.is_dir()) {
+            return Err(BackupError::UnmountedDisk { mount_point, directory });
+        }
         Registry { path: credential_path.with_added_extension("exports"), ..registry }
             .register_directory(&mut self.clone())
     }
