@@ -35,8 +35,10 @@ impl<E> VolumeSurvey<E> {
         self.arrays.iter().flatten()
     }
 
+    /// A fenced signer does not count. It stays the owner of a home that no successor has attached.
     pub fn has_connected_owner(&self) -> bool {
-        self.iter_arrays().any(|array| array.is_owner_connected)
+        let cache_epoch = self.arrays.last().copied().flatten().map_or(0, |cache| cache.epoch);
+        self.iter_arrays().any(|array| array.is_owner_connected && array.epoch >= cache_epoch)
     }
 
     pub fn get_max_epoch(&self) -> Epoch {
@@ -194,7 +196,7 @@ impl Migration {
         if survey.iter_arrays().any(|array| array.has_owner_objection) {
             return Err(MigrationError::OnlyCopy { side });
         }
-        match self.may_fence_signer || survey.iter_arrays().all(|array| !array.is_owner_connected) {
+        match self.may_fence_signer || !survey.has_connected_owner() {
             true => Ok(()),
             false => Err(MigrationError::SignerConnected { side }),
         }

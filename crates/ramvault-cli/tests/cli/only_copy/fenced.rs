@@ -138,6 +138,26 @@ fn a_fenced_signers_sessions_with_a_home_do_not_refuse_an_unforced_attach() {
 }
 
 #[test]
+fn a_fenced_server_that_has_restored_its_home_does_not_refuse_an_unforced_migration() {
+    let source =
+        TestCluster::start_with(&["--arrays", "2", "--sectors", &SECTOR_COUNT.to_string(), LITERAL, PROXIED]);
+    let target = source.start_target(1, SECTOR_COUNT);
+    block_on(fill_home(&source).close()).unwrap();
+    let (server, address) = start_loaded_serve(&source);
+    crash_home(&source);
+    send_signal(server.child.id(), Signal::STOP);
+    source.wait_for_status(|status| !status.is_signer_connected());
+    let successor = source.attach();
+    send_signal(server.child.id(), Signal::CONT);
+    wait_for_metric(address, "ramvault_client_fenced 1");
+    block_on(successor.close()).unwrap();
+    recover_home(&source);
+    wait_for_metric(address, "ramvault_client_only_copy_sectors 0");
+    assert_success(source.run(&["migrate", "--to", get_directory(&target)]));
+    assert_no_sector_is_lost(&target.attach());
+}
+
+#[test]
 fn a_fenced_example_signer_answers_while_its_close_waits() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     block_on(fill_home(&cluster).close()).unwrap();
