@@ -10,6 +10,6 @@
 
 A second reader found that a fenced writer ignored the repeated probe, so that `close` could have waited for good. Each of its probes now starts anew (`each_probe_of_a_fenced_writer_reports_a_quorum`).
 
-After the hand-over the signer loads the target as after any attach. A fourth loss before that load has ended loses the sectors that it has not read: 2,272 in one run.
+A fourth loss after the hand-over still lost sectors, [until the values moved to the target](cutover-emptied-the-signers-memory.md).
 
 **Test.** `a_fourth_loss_of_both_volumes_in_a_cutover_loses_no_sector`, now also in step `Activate`.

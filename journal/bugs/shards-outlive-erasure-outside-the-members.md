@@ -9,7 +9,7 @@ No case brings a key back: no read reaches these shards. Plaintext takes the dat
 | A replaced member or a candidate that is cut off | The host can keep it paused, so no message or timer makes it erase. No answer tells it from a dead one, so waiting for it would block erasure for ever after each crash. |
 | Recorded frames | The host has the bytes. They are useless once both ends have dropped the session's keys, but a paused end keeps them. |
 | A retired volume | A repeated migration reads it, so wiping at retirement would turn a crash into a loss. `down` erases it. |
-| A failed migration's target | The attachment that has copied to it [refuses `wait_erased`](wait-erased-skipped-a-failed-target.md). No other knows of it. `down` erases it. |
+| A failed migration's target | The source's signers [refuse `wait_erased`](later-signer-missed-a-failed-target.md). `down` erases it. |
 
 Since the first two cannot be erased, they could only be made useless, by a data key that changes with each deletion. That key would need rollback-proof storage of its own, with the same problem, and is not built.
 
@@ -23,5 +23,3 @@ The host that keeps such a member gains nothing from it: no quorum counts its an
 ## Why `wait_erased` does not refuse instead
 
 A signer never learns that a replaced member or a retired volume is gone: an erased one is silent, like a hidden one. A refusal would have to last until the operator ends it, after every crash of a member, and after every cutover, which promises callers no error. It would also rest on the word of the operator, whom the threat model does not trust.
-
-A later signer could learn of a failed target from the source's members, as it learns of [backups](../backup-record.md). That needs a new message, and a command that ends the record, and is not built. `wait_erased_of_a_later_signer_covers_the_target_of_a_failed_migration` is expected to fail.

@@ -76,6 +76,7 @@ impl Driver {
                 ArrayCommand::RetryNow
                 | ArrayCommand::FinishQueuedWrites
                 | ArrayCommand::AnnounceExport
+                | ArrayCommand::SetCopyTargetRecord(_)
                 | ArrayCommand::SetBackupRecord(_)
                 | ArrayCommand::CheckLabels
                 | ArrayCommand::CheckPeers

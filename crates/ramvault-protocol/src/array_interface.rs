@@ -6,7 +6,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::message::OwnerQuery;
-use crate::volume::BackupRecord;
+use crate::volume::{BackupRecord, CopyTargetRecord};
 use crate::{BodyBytes, Epoch, Lifecycle, RecordFormat, SectorIndex, Slot, SlotSet};
 
 /// The content of one array sector before encryption.
@@ -53,6 +53,8 @@ pub enum ArrayCommand {
     AnnounceExport,
     /// Gives the record to the present and all later members.
     SetBackupRecord(Arc<BackupRecord>),
+    /// Like `SetBackupRecord`.
+    SetCopyTargetRecord(Arc<CopyTargetRecord>),
     /// Like `Attach` with an epoch, but the array must have `lifecycle` instead of `Active`.
     AttachInLifecycle { epoch: Epoch, lifecycle: Lifecycle },
     /// Asks for a record with this lifecycle. Members grant it only while this writer is the owner.
@@ -100,6 +102,8 @@ pub enum ArrayEvent {
     },
     /// Reported before the attach, whenever a member has a newer one.
     BackupRecord(Arc<BackupRecord>),
+    /// Reported whenever a member has a newer one.
+    CopyTargetRecord(Arc<CopyTargetRecord>),
     Attached {
         epoch: Epoch,
     },

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::encoding::{MIN_PROTOCOL_VERSION, MessageError, PROTOCOL_VERSION};
 use self::since_version_6::since_version_7;
 use crate::shard_batch::without_shards;
-use crate::volume::BackupRecord;
+use crate::volume::{BackupRecord, CopyTargetRecord};
 use crate::{
     Destination, DomainId, Epoch, Lifecycle, NodeKey, PrefillStage, Record, SectorIndex, Segment, ShardBatch,
     Slot, SlotSet, Timestamp, Version,
@@ -53,7 +53,7 @@ pub struct Transmit {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
-    /// The sender's segment. Only `Record`, `BackupRecord` and notices about the owner have an effect in another segment.
+    /// The sender's segment. Only `Record`, the volume's records and notices about the owner have an effect in another segment.
     pub segment: Segment,
     pub body: Body,
 }
@@ -320,6 +320,8 @@ pub enum Body {
     BackupRecord(Arc<BackupRecord>),
     /// A member tells a joiner that this owner has sent `OwnerHasDetached`. Since version 7.
     DetachedOwner(NodeKey),
+    /// Sent like `BackupRecord`, and from members to the owner before each new `Record`. Since version 7.
+    CopyTargetRecord(Arc<CopyTargetRecord>),
 }
 
 /// The SHA-256 of the little-endian versions of a range. A sector without a value has version 0.
@@ -377,6 +379,7 @@ impl Body {
             Self::LabelScan(_) | Self::LabelScanReply { .. } => 6,
             Self::BackupRecord(_) => 7,
             Self::DetachedOwner(_) => 7,
+            Self::CopyTargetRecord(_) => 7,
             _ => MIN_PROTOCOL_VERSION,
         }
     }

@@ -10,7 +10,7 @@ use ramvault_protocol::message::{
     Ack, Attach, Ballot, Body, ChangeLifecycle, Entry, Fetch, HeaderCoverage, PrefillPosition,
     PrefillRequest, Presence, Progress, Write,
 };
-use ramvault_protocol::volume::{BackupRecord, BackupState};
+use ramvault_protocol::volume::{BackupRecord, BackupState, CopyTargetRecord};
 use ramvault_protocol::{
     ArrayId, Content, DomainId, Identity, Lifecycle, LifecycleHistory, Message, MessageError, NodeKey,
     Occupancy, Owner, PrefillStage, Record, RecordFormat, SectorIndex, SectorShards, Segment, ShardBatch,
@@ -350,6 +350,8 @@ fn create_version_7_messages() -> Vec<Message> {
     let bodies = [Body::BackupRecord(Arc::new(BackupRecord { epoch: 4, state }))];
     messages.extend(bodies.map(|body| Message { segment: Segment(3), body }));
     messages.push(Message { segment: Segment(3), body: Body::DetachedOwner(NodeKey([0x22; 32])) });
+    let record = CopyTargetRecord { epoch: 4, revision: 2, targets: vec![VolumeId(ArrayId([5; 32]))] };
+    messages.push(Message { segment: Segment(3), body: Body::CopyTargetRecord(Arc::new(record)) });
     messages
 }
 

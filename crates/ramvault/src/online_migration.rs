@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use ramvault_protocol::migration::{Migration, OnlineMigration, Side};
-use ramvault_protocol::volume::{ExportCommand, Operation as VolumeOperation};
+use ramvault_protocol::volume::{ExportCommand, Operation as VolumeOperation, Outcome};
 
 use crate::migration::{Attachment, RETRY_DELAY, Volumes};
 use crate::{
@@ -143,11 +143,22 @@ impl Volume {
         Ok(OnlineMigrationReport { copied_count, cutover_duration })
     }
 
-    /// Lets [`wait_erased`](Self::wait_erased) succeed again after a failed migration to `target`.
+    /// Lets [`wait_erased`](Self::wait_erased) succeed again after a failed migration to `target`, also for later
+    /// signers.
     ///
     /// Erase that volume first, with `ramvault down --force`. The signer cannot tell an erased volume from a silent one.
     pub fn abandon_migration(&self, target: VolumeId) -> Operation<()> {
         let command = VolumeOperation::Export(ExportCommand::ForgetTarget(target));
         Operation::new(self.get_current().get_attachment().driver.submit_for_migration(command), |_| Some(()))
+    }
+
+    /// Returns the targets of failed migrations, which make [`wait_erased`](Self::wait_erased) fail.
+    pub fn list_failed_targets(&self) -> Operation<Vec<VolumeId>> {
+        let command = VolumeOperation::Export(ExportCommand::ListFailedTargets);
+        let receiver = self.get_current().get_attachment().driver.submit_for_migration(command);
+        Operation::new(receiver, |outcome| match outcome {
+            Outcome::Export(status) => Some(status.failed_targets),
+            _ => None,
+        })
     }
 }

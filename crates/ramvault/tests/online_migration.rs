@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use ramvault::testing::TestVolume;
 use ramvault::{
-    Error, MigrationError, MigrationStep, OnlineMigrationReport, OnlineMigrationSpec, Options, Overload,
-    Sector, SectorState, Volume, block_on,
+    Error, MigrationError, MigrationSpec, MigrationStep, OnlineMigrationReport, OnlineMigrationSpec, Options,
+    Overload, Sector, SectorState, Volume, block_on, migrate_volume,
 };
 
 const CAPACITY: u64 = 100;
@@ -289,9 +289,7 @@ fn only_a_migration_to_the_same_target_covers_the_copy_of_a_failed_one() {
     }
 }
 
-/// Open: `journal/bugs/shards-outlive-erasure-outside-the-members.md`.
 #[test]
-#[should_panic(expected = "the target has the key")]
 fn wait_erased_of_a_later_signer_covers_the_target_of_a_failed_migration() {
     let (source, target) = start_volumes();
     let volume = attach(&source, 1000);
@@ -301,6 +299,31 @@ fn wait_erased_of_a_later_signer_covers_the_target_of_a_failed_migration() {
     let volume = attach(&source, 1000);
     let version = volume.discard(1).wait().unwrap();
     assert_eq!(volume.wait_erased(1, version).wait(), create_refusal(&target), "the target has the key");
+    volume.abandon_migration(target.credential.compute_volume_id()).wait().unwrap();
+    block_on(volume.close()).unwrap();
+    assert_eq!(attach(&source, 1000).wait_erased(1, version).wait(), Ok(()));
+}
+
+#[test]
+fn the_target_of_a_failed_offline_migration_is_known_after_a_migration_to_another_one() {
+    let (source, failed_target) = start_volumes();
+    let target = source.start_migration_target(CAPACITY);
+    source.attach().write(1, b"old key").wait().unwrap();
+    let run_migration = |target: &TestVolume, should_fail: bool| {
+        migrate_volume(&MigrationSpec {
+            source: (&source.credential, &source.addresses),
+            target: (&target.credential, &target.addresses),
+            discarded_sectors: Default::default(),
+            attach_timeout: TIMEOUT,
+            report_progress: &|step, _, _| assert!(!should_fail || step != MigrationStep::Verify),
+        })
+    };
+    let fail_migration = std::panic::AssertUnwindSafe(|| run_migration(&failed_target, true).is_ok());
+    std::panic::catch_unwind(fail_migration).unwrap_err();
+    run_migration(&target, false).unwrap();
+    let volume = attach(&target, 1000);
+    let version = volume.discard(1).wait().unwrap();
+    assert_eq!(volume.wait_erased(1, version).wait(), create_refusal(&failed_target), "it has the key");
 }
 
 #[test]

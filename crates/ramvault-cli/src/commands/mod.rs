@@ -1,5 +1,6 @@
 //! One module per command, each with `Arguments` and `run`.
 
+mod abandon_migration;
 mod accept;
 mod assign_standbys;
 mod backup_key;
@@ -98,6 +99,8 @@ pub enum Command {
     AssignStandbys(assign_standbys::Arguments),
     /// Copy every sector to an empty volume, and retire this one for good
     Migrate(migrate::Arguments),
+    /// Let `wait_erased` succeed again, once the target of a failed migration is erased
+    AbandonMigration(abandon_migration::Arguments),
     /// Replace every enclave with a new build, without stopping
     Upgrade(upgrade::Arguments),
     /// Move the members of a volume that has an enclave for each into shared enclaves, without stopping
@@ -151,6 +154,7 @@ impl Command {
             Self::Recover(arguments) => recover::run(arguments),
             Self::AssignStandbys(arguments) => assign_standbys::run(arguments),
             Self::Migrate(arguments) => migrate::run(arguments),
+            Self::AbandonMigration(arguments) => abandon_migration::run(arguments),
             Self::Upgrade(arguments) => upgrade::run(arguments),
             Self::Convert(arguments) => convert::run(arguments),
             Self::RestartHost(arguments) => restart_host::run(arguments),

@@ -642,3 +642,30 @@ fn migrate_finishes_the_online_migration_of_a_killed_signer() {
     assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
     assert_copy(&target.attach(), &expected);
 }
+
+#[test]
+fn wait_erased_fails_after_a_failed_migration_until_a_command_abandons_its_target() {
+    let source = TestCluster::start(1, CAPACITY);
+    let target = source.start_target(1, CAPACITY);
+    let target_id = target.cluster().load_credential().unwrap().compute_volume_id().to_string();
+    let erase_sector = |volume: &Volume| {
+        let result = volume.wait_erased(1, volume.discard(1).wait()?).wait();
+        block_on(volume.close())?;
+        result
+    };
+    let (credential, addresses) =
+        (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
+    let report_progress = |step, _, _| assert_ne!(step, ramvault::MigrationStep::Verify);
+    let spec = OnlineMigrationSpec {
+        report_progress: &report_progress,
+        ..OnlineMigrationSpec::new(&credential, &addresses)
+    };
+    let signer = source.attach();
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| signer.migrate_to(&spec).is_ok())).unwrap_err();
+    block_on(signer.close()).unwrap();
+    let error = run_signer(&source, erase_sector).expect_err("the target has a copy");
+    assert!(error.to_string().contains(&target_id), "{error}");
+    assert_refusal(source.run(&["abandon-migration", "0123456789abcdef"]), &target_id);
+    assert_success(source.run(&["abandon-migration", &target_id]));
+    run_signer(&source, erase_sector).unwrap();
+}

@@ -47,6 +47,7 @@ impl Member {
                 self.replication.record_export()
             }
             Body::BackupRecord(record) if !is_retired_build => self.handle_backup_record(record),
+            Body::CopyTargetRecord(record) if !is_retired_build => self.handle_copy_target_record(record),
             _ if segment < self.record.segment || is_retired_build => {
                 self.counters.refused_messages += 1;
                 self.send(sender, Body::Record(self.record.clone()));

@@ -155,6 +155,12 @@ impl Migration {
         let source = self.attach(environment, Side::Source, &self.source, plan.source).await?;
         // It tells the members, which guard the source against `down` in any directory.
         drop(source.export(ExportCommand::Start));
+        // From here on the target may have a copy, of which every later signer of the source must know.
+        let first_batch = ExportCommand::TakeSectors { sectors: Vec::new(), max_erasure_count: 0 };
+        for command in [ExportCommand::SetTarget(self.target.id), first_batch] {
+            let result = source.export(command).await;
+            result.map_err(|cause| self.create_error::<E>(&self.source, Step::Copy, cause))?;
+        }
         let mut lost = LostSectors::default();
         let mut comparison = Comparison::new(self, environment, &source, &target);
         comparison.was_verified = plan.was_verified;
@@ -243,9 +249,22 @@ impl Migration {
         if let Some(failed) = failed_target {
             self.fence_failed_target(failed).await?;
         }
+        self.transfer_failed_targets::<E>(source, target).await?;
         self.retire_source(environment, source, target).await?;
         self.wait_for_target_homes(environment, target).await?;
         self.change_lifecycle(environment, target, Step::Activate, Lifecycle::Active).await
+    }
+
+    /// The copies of the source's failed migrations are copies of the target's sectors too.
+    async fn transfer_failed_targets<E: Environment>(
+        &self,
+        source: &E::Attachment,
+        target: &E::Attachment,
+    ) -> Result<(), E> {
+        let status = source.export(ExportCommand::ListFailedTargets).await;
+        let status = status.map_err(|cause| self.create_error::<E>(&self.source, Step::Retire, cause))?;
+        let result = target.export(ExportCommand::InheritTargets(status.failed_targets)).await;
+        result.map(drop).map_err(|cause| self.create_error::<E>(&self.target, Step::Retire, cause))
     }
 
     /// A target that has lost an array must stay importing, because only then can another volume replace it.

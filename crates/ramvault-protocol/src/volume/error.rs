@@ -105,9 +105,9 @@ pub enum Overload {
     CacheLines { timeout: Duration },
     #[error("a retirement or a migration is already in progress")]
     LifecycleChange,
-    /// Only from `wait_erased`.
+    /// From `wait_erased`, and from a migration after 64 failed ones.
     #[error(
-        "volume {target}, the target of a failed migration, may still have the value; repeat `migrate_to`, or erase that volume and call `abandon_migration`"
+        "volume {target}, the target of a failed migration, may still have the value; repeat that migration, or erase that volume and call `abandon_migration` or `ramvault abandon-migration`"
     )]
     UnfinishedMigration { target: VolumeId },
     #[error("listings of lost sectors, or offers of copies, have {limit} header reads open")]

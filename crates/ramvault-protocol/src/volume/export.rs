@@ -17,8 +17,10 @@ pub enum ExportCommand {
     SetTarget(VolumeId),
     /// The caller has erased this target, so `WaitErased` no longer needs it. It needs no `Start`.
     ForgetTarget(VolumeId),
-    /// This target of a failed migration has a copy from the volume's source. It needs no `Start`.
-    InheritTarget(VolumeId),
+    /// Returns the volumes that have a copy which no running export erases. It needs no `Start`.
+    ListFailedTargets,
+    /// These are the failed targets of the volume's source. It needs no `Start`.
+    InheritTargets(Vec<VolumeId>),
     /// No earlier attempt has copied a sector, so `WaitErased` skips the target until the first `TakeSectors`.
     ExcludeEarlierCopy,
     /// Returns up to `limit` pending sectors, which stay pending.
@@ -58,6 +60,8 @@ pub struct ExportStatus {
     pub sectors: Vec<u64>,
     /// Operations that wait for `FinishErasures`. Their sectors are among `sectors`.
     pub erasures: Vec<(OperationId, u64)>,
+    /// The result of `ListFailedTargets`.
+    pub failed_targets: Vec<VolumeId>,
 }
 
 #[derive(Default)]
@@ -117,31 +121,46 @@ impl<C> VolumeState<C> {
     }
 
     /// Returns the volumes that have a copy which no running export erases.
-    pub fn iter_failed_targets(&self) -> impl Iterator<Item = VolumeId> {
-        let current = self.export.as_ref().and_then(|export| export.target);
-        self.copy_targets.iter().copied().filter(move |&target| Some(target) != current)
+    fn list_failed_targets(&self) -> Vec<VolumeId> {
+        self.list_other_targets(self.export.as_ref().and_then(|export| export.target))
+    }
+
+    /// Each export writes the record, because that of an earlier one may have reached only a few members.
+    fn record_export_target(&mut self) {
+        if let Some(export) = &self.export
+            && let Some(target) = export.target
+            && !(export.has_taken_sectors && self.copy_targets.targets.contains(&target))
+        {
+            self.set_copy_targets([self.list_failed_targets(), vec![target]].concat());
+        }
     }
 
     pub(super) fn run_export_command(&mut self, command: ExportCommand) -> Result<Outcome, VolumeError> {
+        let mut status = ExportStatus::default();
         match (&command, &self.status) {
             (ExportCommand::End, _) => self.end_export(),
             (_, VolumeStatus::Failed(error)) => return Err(error.clone()),
             (ExportCommand::Start, _) => self.start_export()?,
-            (ExportCommand::ForgetTarget(target), _) => self.copy_targets.retain(|other| other != target),
-            (&ExportCommand::InheritTarget(target), _) => self.copy_targets.push(target),
+            (&ExportCommand::SetTarget(target), _) => self.check_target_limit(target)?,
+            (ExportCommand::TakeSectors { .. }, _) => self.record_export_target(),
+            (&ExportCommand::ForgetTarget(target), _) if self.copy_targets.targets.contains(&target) => {
+                self.set_copy_targets(self.list_other_targets(Some(target)))
+            }
+            (ExportCommand::ListFailedTargets, _) => status.failed_targets = self.list_failed_targets(),
+            (ExportCommand::InheritTargets(targets), _) if *targets != self.copy_targets.targets => {
+                self.set_copy_targets(targets.clone())
+            }
             (&ExportCommand::SetRetirementSuspended(is_suspended), _) => {
                 self.lifecycle_change.iter_mut().for_each(|change| change.is_suspended = is_suspended);
             }
             _ => {}
         }
         let is_drained = self.scheduler.get_open_count() == 0 && self.lifecycle_change.is_none();
-        let mut status = ExportStatus::default();
         let Some(export) = &mut self.export else { return Ok(Outcome::Export(status.into())) };
         match (command, export.phase) {
             (ExportCommand::ListSectors { limit }, _) => status.sectors = export.list_sectors(limit),
             (ExportCommand::SetTarget(target), _) => export.target = Some(target),
             (ExportCommand::TakeSectors { sectors, max_erasure_count }, _) => {
-                self.copy_targets.extend(export.target.filter(|target| !self.copy_targets.contains(target)));
                 status = export.take_sectors(sectors, max_erasure_count);
             }
             (ExportCommand::ExcludeEarlierCopy, _) => {
@@ -229,9 +248,9 @@ impl<C> VolumeState<C> {
 
     /// Fails while a target has a copy that no running export erases.
     pub(super) fn check_copy_targets(&self) -> Result<(), VolumeError> {
-        self.iter_failed_targets()
-            .next()
-            .map_or(Ok(()), |target| Err(VolumeError::Overloaded(Overload::UnfinishedMigration { target })))
+        self.list_failed_targets()
+            .first()
+            .map_or(Ok(()), |&target| Err(VolumeError::Overloaded(Overload::UnfinishedMigration { target })))
     }
 
     pub(super) fn get_pause_deadline(&self) -> Option<Timestamp> {

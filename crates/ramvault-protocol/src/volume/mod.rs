@@ -18,6 +18,7 @@ mod barrier;
 mod bulk;
 mod change_log;
 mod config;
+mod copy_targets;
 mod deadline;
 mod delay_estimate;
 mod entry_index;
@@ -74,6 +75,7 @@ mod write_window;
 
 pub use backup_record::{BackupPolicy, BackupRecord, BackupState, RecipientId};
 pub use config::{VolumeConfig, WriteRouting};
+pub use copy_targets::CopyTargetRecord;
 pub use delay_estimate::DelayEstimate;
 pub use error::{
     Corruption, InvalidArgument, LostSector, Overload, UnavailableCause, UnknownCause, VolumeError,

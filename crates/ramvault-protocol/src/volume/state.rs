@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::array::ArrayState;
 use super::attach::{AttachProgress, Purpose};
 use super::bulk::BulkReads;
+use super::copy_targets::CopyTargetRecord;
 use super::delay_estimate::DelayMeter;
 use super::export::Export;
 use super::fenced_values::FencedValues;
@@ -34,7 +35,7 @@ use super::{
     UnavailableCause, VolumeConfig, VolumeError, VolumeLayout, VolumeVersion,
 };
 use crate::sector_set::SectorSet;
-use crate::{ArrayCommand, ArrayEvent, Epoch, ReadError, Timestamp, VolumeId};
+use crate::{ArrayCommand, ArrayEvent, Epoch, ReadError, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VolumeStatus {
@@ -86,8 +87,7 @@ pub struct VolumeState<C> {
     pub(super) attach: AttachProgress,
     pub(super) lifecycle_change: Option<LifecycleChange<C>>,
     pub(super) export: Option<Box<Export>>,
-    /// The volumes to which this attachment's exports have copied sectors.
-    pub(super) copy_targets: Vec<VolumeId>,
+    pub(super) copy_targets: Arc<CopyTargetRecord>,
     /// Replaces `config` when a migration activates the volume.
     pub(super) serving_config: Option<VolumeConfig>,
     pub(super) arrays: Vec<ArrayState>,
@@ -159,7 +159,7 @@ impl<C> VolumeState<C> {
             attach: AttachProgress::new(&layout, now.saturating_add(config.attach_timeout)),
             lifecycle_change: None,
             export: None,
-            copy_targets: Vec::new(),
+            copy_targets: Arc::default(),
             serving_config: None,
             arrays: (0..layout.array_count()).map(|_| ArrayState::default()).collect(),
             sectors: SectorTable::new(&layout, &config),
@@ -282,6 +282,7 @@ impl<C> VolumeState<C> {
             ArrayEvent::LifecycleChanged => self.handle_lifecycle_changed(array),
             ArrayEvent::WrongLifecycle(lifecycle) => self.handle_inactive_array(array, lifecycle),
             ArrayEvent::BackupRecord(record) => self.handle_backup_record(&record),
+            ArrayEvent::CopyTargetRecord(record) => self.handle_copy_target_record(record),
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
             ArrayEvent::EarlierMajoritySeal => self.start_repair_scan(array),
             ArrayEvent::AwaitingRestore => {

@@ -159,6 +159,7 @@ impl ArrayWriter {
                 self.send_to_slot(slot, Body::Record(self.record.clone()));
                 self.announce_export(slot);
                 self.send_backup_record(slot);
+                self.send_copy_target_record(slot);
             }
             self.restart_reads();
             self.scan.restart_ranges();

@@ -33,7 +33,7 @@ pub use self::encoder::{EncodeJob, EncodedEntry, PendingMessage};
 pub use self::label_scan::LabelJob;
 use crate::backoff::find_earliest;
 use crate::message::Body;
-use crate::volume::BackupRecord;
+use crate::volume::{BackupRecord, CopyTargetRecord};
 use crate::{
     ArrayCommand, ArrayEvent, ArrayProbe, Destination, Genesis, MAX_ENTRY_WRITES, Message, NodeKey, Peer,
     Record, Slot, SlotSet, Timestamp, Transmit, Version,
@@ -71,6 +71,7 @@ pub struct ArrayWriter {
     state: attach::State,
     has_started_export: bool,
     backup_record: Option<Arc<BackupRecord>>,
+    copy_target_record: Option<Arc<CopyTargetRecord>>,
     record: Arc<Record>,
     links: Vec<link::Link>,
     round_trip: link::RoundTrip,
@@ -126,6 +127,7 @@ impl ArrayWriter {
             state: attach::State::Idle,
             has_started_export: false,
             backup_record: None,
+            copy_target_record: None,
             links: vec![link::Link::default(); record.slots.len()],
             record,
             round_trip: link::RoundTrip::default(),
@@ -218,6 +220,10 @@ impl ArrayWriter {
                 self.backup_record = Some(record);
                 self.record.get_occupied_slots().iter().for_each(|slot| self.send_backup_record(slot));
             }
+            ArrayCommand::SetCopyTargetRecord(record) => {
+                self.copy_target_record = Some(record);
+                self.record.get_occupied_slots().iter().for_each(|slot| self.send_copy_target_record(slot));
+            }
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= MAX_ENTRY_WRITES, "an entry cannot hold {} writes", writes.len());
                 for (sector, value) in &writes {
@@ -262,6 +268,7 @@ impl ArrayWriter {
             (_, Body::Record(record)) if member.release < record.min_release => {}
             (_, Body::Record(record)) => self.learn_record(record),
             (_, Body::BackupRecord(record)) => self.handle_backup_record(record),
+            (_, Body::CopyTargetRecord(record)) => self.handle_copy_target_record(record),
             _ if segment < self.record.segment => self.send(sender, Body::Record(self.record.clone())),
             _ if segment > self.record.segment => self.send(sender, Body::GetRecord),
             (None, Body::Blank) => self.availability.record_blank(member.key, now, segment),
@@ -310,6 +317,7 @@ impl ArrayWriter {
             link.retry_now(now);
             self.announce_export(slot);
             self.send_backup_record(slot);
+            self.send_copy_target_record(slot);
         }
     }
 

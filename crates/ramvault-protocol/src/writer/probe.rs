@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::ArrayWriter;
 use crate::message::Body;
-use crate::volume::BackupRecord;
+use crate::volume::{BackupRecord, CopyTargetRecord};
 use crate::{ArrayEvent, ArrayProbe, Slot, SlotSet};
 
 impl ArrayWriter {
@@ -58,6 +58,19 @@ impl ArrayWriter {
     pub(super) fn send_backup_record(&mut self, slot: Slot) {
         if let Some(record) = self.backup_record.clone().filter(|_| self.is_attached()) {
             self.send_to_slot(slot, Body::BackupRecord(record));
+        }
+    }
+
+    pub(super) fn handle_copy_target_record(&mut self, record: Arc<CopyTargetRecord>) {
+        if record.supersedes(self.copy_target_record.as_deref()) {
+            self.copy_target_record = Some(Arc::clone(&record));
+            self.events.push_back(ArrayEvent::CopyTargetRecord(record));
+        }
+    }
+
+    pub(super) fn send_copy_target_record(&mut self, slot: Slot) {
+        if let Some(record) = self.copy_target_record.clone().filter(|_| self.is_attached()) {
+            self.send_to_slot(slot, Body::CopyTargetRecord(record));
         }
     }
 

@@ -94,6 +94,7 @@ impl ModelArray {
         let event = match command {
             _ if !is_owner => ArrayEvent::Fenced { epoch: self.owner_epoch },
             ArrayCommand::AnnounceExport
+            | ArrayCommand::SetCopyTargetRecord(_)
             | ArrayCommand::SetBackupRecord(_)
             | ArrayCommand::RetryNow
             | ArrayCommand::FinishQueuedWrites => {

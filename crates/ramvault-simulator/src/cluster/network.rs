@@ -26,7 +26,7 @@ macro_rules! define_message_kinds {
                     // It is part of a probe, and a kind of its own would change what every seed draws.
                     Body::OwnerHasQuorum | Body::OwnerQuery(_) | Body::OwnerReport { .. } => Self::Inquire,
                     Body::OwnerHasDetached | Body::OwnerHasStartedExport | Body::BackupRecord(_) => Self::Inquire,
-                    Body::DetachedOwner(_) => Self::Inquire,
+                    Body::DetachedOwner(_) | Body::CopyTargetRecord(_) => Self::Inquire,
                     Body::RefillCheck { .. } | Body::RefillCheckReply { .. } => Self::Status,
                     Body::IncumbentIsMissing { .. } => Self::Blank,
                     Body::GetUnknownSectors { .. } | Body::PartialCatchUp { .. } => Self::CatchUp,

@@ -66,6 +66,7 @@ impl WriterHistory {
             | ArrayCommand::RetryNow
             | ArrayCommand::FinishQueuedWrites
             | ArrayCommand::AnnounceExport
+            | ArrayCommand::SetCopyTargetRecord(_)
             | ArrayCommand::SetBackupRecord(_)
             | ArrayCommand::Attach { .. }
             | ArrayCommand::AttachInLifecycle { .. }
@@ -155,6 +156,7 @@ impl WriterHistory {
                 | ArrayEvent::MajoritySealed { .. }
                 | ArrayEvent::Availability(_)
                 | ArrayEvent::Members(_)
+                | ArrayEvent::CopyTargetRecord(_)
                 | ArrayEvent::BackupRecord(_)
         );
         assert!(
@@ -236,6 +238,7 @@ impl WriterHistory {
             | ArrayEvent::MajoritySealed { .. }
             | ArrayEvent::EarlierMajoritySeal
             | ArrayEvent::AwaitingRestore
+            | ArrayEvent::CopyTargetRecord(_)
             | ArrayEvent::BackupRecord(_) => {}
             ArrayEvent::Probed(_) | ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}
             ArrayEvent::OwnerQuery { .. } | ArrayEvent::OwnerReport { .. } => {}

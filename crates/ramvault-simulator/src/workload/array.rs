@@ -183,6 +183,7 @@ impl ArrayWorkload {
             | ArrayEvent::MajoritySealed { .. }
             | ArrayEvent::EarlierMajoritySeal
             | ArrayEvent::AwaitingRestore
+            | ArrayEvent::CopyTargetRecord(_)
             | ArrayEvent::BackupRecord(_) => {}
             ArrayEvent::OwnerQuery { .. } | ArrayEvent::OwnerReport { .. } | ArrayEvent::Labels { .. } => {}
         }

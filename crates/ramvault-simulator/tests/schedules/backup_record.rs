@@ -1,9 +1,10 @@
-//! What the members tell a probe about the volume's backups and about the owner's detach, in each protocol version.
+//! What the members tell a probe about the volume's backups, its failed migrations and the owner's detach, in each
+//! protocol version.
 
 use std::sync::Arc;
 
-use ramvault_protocol::volume::{BackupRecord, BackupState};
-use ramvault_protocol::{ArrayCommand, ArrayEvent};
+use ramvault_protocol::volume::{BackupRecord, BackupState, CopyTargetRecord};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayId, VolumeId};
 use ramvault_simulator::NodeId;
 
 use crate::old_sessions::deliver_held_in_version;
@@ -106,4 +107,57 @@ fn only_members_of_version_7_tell_that_an_absent_owner_has_not_detached() {
             Some((true, version == 7))
         );
     }
+}
+
+/// Makes the script's writer record `revision`, which also identifies the target.
+fn record_copy_target(script: &mut Script, revision: u8) -> Arc<CopyTargetRecord> {
+    let targets = vec![VolumeId(ArrayId([revision; 32]))];
+    let record = Arc::new(CopyTargetRecord { epoch: 1, revision: revision.into(), targets });
+    let writer = script.writer;
+    script.submit(writer, ArrayCommand::SetCopyTargetRecord(Arc::clone(&record)));
+    script.run_for(SETTLING_TIME);
+    record
+}
+
+fn find_copy_targets<'a>(events: impl IntoIterator<Item = &'a ArrayEvent>) -> Option<Arc<CopyTargetRecord>> {
+    let get_record = |event: &ArrayEvent| match event {
+        ArrayEvent::CopyTargetRecord(record) => Some(Arc::clone(record)),
+        _ => None,
+    };
+    events.into_iter().filter_map(get_record).last()
+}
+
+#[test]
+fn the_newest_copy_targets_outlast_the_replacement_of_every_member_without_a_signer() {
+    let mut script = Script::start();
+    record_copy_target(&mut script, 1);
+    let (record, writer) = (record_copy_target(&mut script, 2), script.writer);
+    script.kill(writer);
+    (0..SLOT_COUNT).for_each(|slot| _ = script.cycle_member(slot));
+    assert_eq!(find_copy_targets(&run_probe(&mut script, 7)), Some(record));
+}
+
+#[test]
+fn a_successor_learns_of_a_copy_that_began_after_its_probe() {
+    let mut script = Script::start();
+    let successor = script.start_writer(0);
+    script.submit(successor, ArrayCommand::Probe);
+    script.run_for(SETTLING_TIME);
+    let delay = script.hold_messages(move |envelope| envelope.from == successor);
+    script.submit(successor, ArrayCommand::Attach { epoch: Some(2) });
+    let record = record_copy_target(&mut script, 1);
+    script.release(delay);
+    script.run_for(SETTLING_TIME);
+    let events = script.iter_events(successor);
+    let early_events = events.take_while(|event| !matches!(event, ArrayEvent::Attached { .. }));
+    assert_eq!(find_copy_targets(early_events), Some(record));
+}
+
+/// Released members cannot keep the record (`journal/bugs/later-signer-missed-a-failed-target.md`).
+#[test]
+#[should_panic(expected = "the probe has no copy target")]
+fn a_probe_of_members_of_version_6_learns_of_a_failed_migration() {
+    let mut script = Script::start();
+    record_copy_target(&mut script, 1);
+    assert!(find_copy_targets(&run_probe(&mut script, 6)).is_some(), "the probe has no copy target");
 }

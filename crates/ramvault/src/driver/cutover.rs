@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use ramvault_protocol::volume::{ExportCommand, MigratedValues, Operation, VolumeStatus};
+use ramvault_protocol::volume::{MigratedValues, Operation, VolumeStatus};
 use ramvault_protocol::{Lifecycle, Timestamp};
 
 use super::call::{Call, Input, Request};
@@ -139,12 +139,6 @@ impl Owner {
                 self.release_held_inputs(now);
             }
             MigrationInput::HandOver(successor, sender) => {
-                for target in self.volume.iter_failed_targets() {
-                    drop(
-                        successor
-                            .submit_for_migration(Operation::Export(ExportCommand::InheritTarget(target))),
-                    );
-                }
                 if let Some(values) = self.volume.take_migrated_values() {
                     successor.send_input(Input::Migration(MigrationInput::AdoptValues(values)));
                 }

@@ -81,7 +81,9 @@ fn a_fourth_loss_of_the_target_after_the_cutover_loses_no_sector() {
         block_on(fill_home(&source).close()).unwrap();
         let options = Options { attach_timeout: TIMEOUT, keep_volume_if_it_fits, ..Options::default() };
         let volume = source.attach_with_options(options).unwrap();
-        wait_until("the volume is loaded", || (0..SECTOR_COUNT).all(|sector| volume.read(sector).wait().is_ok()));
+        wait_until("the volume is loaded", || {
+            (0..SECTOR_COUNT).all(|sector| volume.read(sector).wait().is_ok())
+        });
         migrate_with_interruption(&volume, &target, MigrationStep::Copy, &AtomicBool::new(false), || ())
             .unwrap();
         wait_until_spares_are_freed(&target);

@@ -110,11 +110,16 @@ impl Member {
                 && let Some(joiner) = self.record.get_destination(slot)
             {
                 self.send_backup_record(joiner);
+                self.send_copy_target_record(joiner);
                 if let Some(key) = self.replication.detached_owner().filter(|&key| self.record.is_owner(key))
                 {
                     self.send(joiner, Body::DetachedOwner(key));
                 }
             }
+        }
+        // The predecessor may have started a copy after the new owner's probe.
+        if let Some(owner) = self.record.owner {
+            self.send_copy_target_record(Destination::Node(owner.key));
         }
         // The owner waits for this record, and its predecessor should stop.
         let predecessor = old_record.owner.filter(|&owner| Some(owner) != self.record.owner);

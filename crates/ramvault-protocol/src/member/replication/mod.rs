@@ -16,7 +16,7 @@ pub(super) use self::sequence::Sequence;
 use self::writes::WriterLink;
 use super::Member;
 use crate::message::{Body, Fetch};
-use crate::volume::BackupRecord;
+use crate::volume::{BackupRecord, CopyTargetRecord};
 use crate::{Destination, Message, NodeKey, Timestamp, Version};
 
 pub(super) struct Replication {
@@ -30,6 +30,7 @@ pub(super) struct Replication {
     /// Whether any owner has reported an online migration.
     is_migration_source: bool,
     backup_record: Option<Arc<BackupRecord>>,
+    copy_target_record: Option<Arc<CopyTargetRecord>>,
 }
 
 impl Replication {
@@ -42,6 +43,7 @@ impl Replication {
             detached_owner: None,
             is_migration_source: false,
             backup_record: None,
+            copy_target_record: None,
         }
     }
 
@@ -122,6 +124,18 @@ impl Member {
     pub(super) fn handle_backup_record(&mut self, record: Arc<BackupRecord>) {
         if record.supersedes(self.replication.backup_record.as_deref()) {
             self.replication.backup_record = Some(record);
+        }
+    }
+
+    pub(super) fn handle_copy_target_record(&mut self, record: Arc<CopyTargetRecord>) {
+        if record.supersedes(self.replication.copy_target_record.as_deref()) {
+            self.replication.copy_target_record = Some(record);
+        }
+    }
+
+    pub(super) fn send_copy_target_record(&mut self, destination: Destination) {
+        if let Some(record) = self.replication.copy_target_record.clone() {
+            self.send(destination, Body::CopyTargetRecord(record));
         }
     }
 

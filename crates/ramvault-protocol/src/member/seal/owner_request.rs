@@ -114,6 +114,7 @@ impl Member {
             ),
         };
         self.send_backup_record(Destination::Node(key));
+        self.send_copy_target_record(Destination::Node(key));
         self.send(Destination::Node(key), Body::Presence(presence));
     }
 }
