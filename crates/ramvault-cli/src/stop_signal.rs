@@ -6,8 +6,9 @@ use std::thread::Builder;
 use std::time::Duration;
 use std::{mem, ptr};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use ramvault::Volume;
+use ramvault_backup::BackupLoop;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// A close on a healthy volume is not reported. A signal that is repeated within this time forces nothing.
@@ -15,6 +16,8 @@ const WARNING_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 /// Standard error may be a full pipe.
 const PRINT_TIMEOUT: Duration = Duration::from_millis(100);
+/// The backup disk may hang, and a standby waits until the volume is closed.
+const LAST_BACKUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// It exceeds the wait of `close_log`.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -45,6 +48,15 @@ pub fn is_signal_ignored(signal: libc::c_int) -> bool {
         let mut action: libc::sigaction = mem::zeroed();
         libc::sigaction(signal, ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
     }
+}
+
+/// Call it when no further write can be answered.
+pub fn write_last_backup(backups: Option<BackupLoop>) -> anyhow::Result<()> {
+    let Some(backups) = backups else { return Ok(()) };
+    let result = run_with_timeout(LAST_BACKUP_TIMEOUT, || backups.stop());
+    (result.with_context(|| format!("it did not finish within {LAST_BACKUP_TIMEOUT:?}")))
+        .and_then(|result| Ok(result?))
+        .context("the last backup failed")
 }
 
 /// Closes `volume`, whose open operations get `timeout`. While it may have the only copy of a sector, that takes until

@@ -28,6 +28,8 @@ pub struct LocalPreparation {
     pub address: SocketAddr,
     /// The enclaves of a dead host still run, so the host will adopt them, and no volume may be created.
     pub has_volume: bool,
+    /// The directory had a volume whose enclaves are all gone.
+    pub had_dead_volume: bool,
     _reservations: Vec<PortReservation>,
 }
 
@@ -52,6 +54,7 @@ pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<LocalPrep
     );
     directory.wait_for_exiting_enclaves(LOCAL_HOST_NAME)?;
     let has_volume = !directory.find_enclaves(LOCAL_HOST_NAME)?.is_empty();
+    let had_dead_volume = !has_volume && directory.get_credential_path().exists();
     if has_volume {
         directory.check_geometry(LOCAL_HOST_NAME)?;
         let layout = directory.find_local_layout().with_context(|| {
@@ -89,12 +92,17 @@ pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<LocalPrep
     create_private_directory(&directory.get_host_path(LOCAL_HOST_NAME))?;
     if let Some(deployment) = deployment.filter(|_| has_volume) {
         let address = deployment.get_host(LOCAL_HOST_NAME)?.resolve_address(None)?;
-        return Ok(LocalPreparation { address, has_volume, _reservations: Vec::new() });
+        return Ok(LocalPreparation { address, has_volume, had_dead_volume, _reservations: Vec::new() });
     }
     let reserve_port = || PortReservation::reserve_address(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
     let [control, metrics] = [reserve_port()?, reserve_port()?];
     Deployment::new_local(control.address(), metrics.address()).save(&deployment_path)?;
-    Ok(LocalPreparation { address: control.address(), has_volume, _reservations: vec![control, metrics] })
+    Ok(LocalPreparation {
+        address: control.address(),
+        has_volume,
+        had_dead_volume,
+        _reservations: vec![control, metrics],
+    })
 }
 
 impl ClusterDirectory {

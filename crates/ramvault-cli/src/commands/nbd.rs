@@ -6,13 +6,16 @@ use std::pin::pin;
 use std::time::Duration;
 
 use ramvault::Options;
+use ramvault_backup::{BackupLoop, SignerBackupArguments};
 use ramvault_host::{Cluster, Layout};
 use tokio::net::UnixListener;
 
 use crate::arguments::AttachArguments;
 use crate::nbd;
 use crate::private_socket::bind_private_socket;
-use crate::stop_signal::{close_served_volume, limit_exit_time, print_server_message, watch_stop_signals};
+use crate::stop_signal::{
+    close_served_volume, limit_exit_time, print_server_message, watch_stop_signals, write_last_backup,
+};
 
 /// More workers only add wakeups: the volume's own threads do the encryption and coding.
 const MAX_WORKER_THREADS: usize = 4;
@@ -33,6 +36,9 @@ pub struct Arguments {
     /// While no request is held, stop serving within this time unless the cache array confirms that no other signer has attached
     #[arg(long, value_name = "SECONDS", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     fence_seconds: u32,
+
+    #[command(flatten)]
+    backup: SignerBackupArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -66,13 +72,16 @@ async fn export_volume(arguments: &Arguments, cluster: &Cluster) -> anyhow::Resu
     let (listener, socket_file) = bind_private_socket(&arguments.socket)?;
     let credential = cluster.load_credential()?;
     arguments.attach.check_signer(cluster)?;
-    let options = create_options(&cluster.get_layout());
+    let credential_path = cluster.directory().get_credential_path();
+    let backup_setup = arguments.backup.prepare_signer((&credential, &credential_path), false)?;
+    let options = Options { backup_policy: backup_setup.policy, ..create_options(&cluster.get_layout()) };
     // A stopped server must not fence the one that it was to replace.
     let volume = tokio::select! {
         biased;
         () = &mut stop => return Ok(()),
         result = arguments.attach.attach_after_check(cluster, &credential, options) => result?,
     };
+    let backups = backup_setup.options.map(|options| BackupLoop::start(&volume, options)).transpose()?;
     let size = indicatif::HumanBytes(volume.capacity() * ramvault::SECTOR_BYTES as u64);
     print_server_message(format!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display()));
     let outage_timeout = Duration::from_secs(arguments.timeout_seconds.into());
@@ -86,5 +95,6 @@ async fn export_volume(arguments: &Arguments, cluster: &Cluster) -> anyhow::Resu
             Duration::ZERO
         }
     };
-    close_served_volume(&volume, timeout, result.is_ok()).await.and(result.map(drop))
+    let backup_result = write_last_backup(backups.filter(|_| result.is_ok()));
+    close_served_volume(&volume, timeout, result.is_ok()).await.and(result).and(backup_result)
 }

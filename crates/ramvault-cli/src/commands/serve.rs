@@ -18,15 +18,13 @@ use crate::arguments::AttachArguments;
 use crate::private_socket::bind_private_socket;
 use crate::standby_readiness::StandbyReadiness;
 use crate::stop_signal::{
-    close_served_volume, limit_exit_time, print_server_message, run_with_timeout, watch_stop_signals,
+    close_served_volume, limit_exit_time, print_server_message, watch_stop_signals, write_last_backup,
 };
 
 /// Each serves its own connections. The volume's threads do the encryption and coding.
 const MAX_WORKER_THREADS: usize = 4;
 /// A stream stays open for as long as its client likes.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-/// The backup disk may hang, and a standby waits until the volume is closed.
-const LAST_BACKUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// For the operations of calls that have been abandoned, whose deadlines the clients chose.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -98,14 +96,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     drop((runtime, workers));
     let parts = signer.lock().as_mut().map(|signer| (signer.volume.clone(), signer.backups.take()));
     let Some((volume, backups)) = parts else { return limit_exit_time(result) };
-    let backup_result = backups.map_or(Ok(()), write_last_backup).context("the last backup failed");
+    let backup_result = write_last_backup(backups);
     let close_result = close_runtime.block_on(close_served_volume(&volume, CLOSE_TIMEOUT, result.is_ok()));
     limit_exit_time(close_result.and(result).and(backup_result))
-}
-
-fn write_last_backup(backups: BackupLoop) -> anyhow::Result<()> {
-    let result = run_with_timeout(LAST_BACKUP_TIMEOUT, || backups.stop());
-    Ok(result.with_context(|| format!("it did not finish within {LAST_BACKUP_TIMEOUT:?}"))??)
 }
 
 fn load_volume_files(arguments: &Arguments) -> anyhow::Result<VolumeFiles> {

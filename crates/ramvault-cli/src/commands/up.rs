@@ -44,6 +44,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         println!("restarted the host; the volume and its data are kept, and no new one was created");
         return Ok(());
     }
+    if preparation.had_dead_volume {
+        eprintln!(
+            "warning: the previous volume of this directory has died with its enclaves, so this one is new and empty; \
+             the old credential is now credential.old.N"
+        );
+    }
     start_host(&directory, preparation.address, arguments.hostile.as_deref())?;
     arguments.volume.create_volume(&directory, Default::default()).inspect_err(|_| {
         // The directory was empty under the lock, so this can erase only what this command has started.

@@ -42,8 +42,14 @@ impl BackupStore {
         [recipient, format!("--backup-dir={}", self.get_path("backups")), "--backup-seconds=1".into()]
     }
 
+    /// Only the start and the stop of the signer then write a backup.
+    pub fn list_hourly_arguments(&self) -> [String; 3] {
+        let [recipient, directory, _] = self.list_loop_arguments();
+        [recipient, directory, "--backup-seconds=3600".into()]
+    }
+
     /// Returns the directories of the only volume's backups, oldest first.
-    fn list_backups(&self) -> Vec<PathBuf> {
+    pub fn list_backups(&self) -> Vec<PathBuf> {
         let list_entries =
             |path| std::fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
         let backups = list_entries(PathBuf::from(self.get_path("backups"))).flat_map(list_entries);

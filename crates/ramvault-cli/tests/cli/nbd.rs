@@ -9,7 +9,8 @@ use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use crate::support::{Signal, TestCluster, run_with_input, send_signal};
+use crate::backup::{BackupStore, get_directory};
+use crate::support::{Signal, TestCluster, assert_refusal, run_with_input, send_signal};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -115,6 +116,21 @@ impl Drop for Export {
         let _ = self.server.kill();
         let _ = self.server.wait();
     }
+}
+
+#[test]
+fn the_server_writes_backups_and_refuses_to_end_them() {
+    let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
+    let [recipient, directory, interval] = store.list_hourly_arguments();
+    let mut export = Export::start_with(&cluster, &[LONG_FENCE_TIMEOUT, &recipient, &directory, &interval]);
+    crate::support::wait_until("the first backup is published", || !store.list_backups().is_empty());
+    assert!(export.run_qemu_io(&["write -P 7 0 12k"]).0);
+    send_signal(export.server.id(), Signal::TERM);
+    assert!(export.server.wait().unwrap().success());
+    assert_eq!(store.restore(&["--dry-run", "--dir", get_directory(&cluster)])["written_count"], 3);
+
+    assert_refusal(cluster.run(&["nbd", "--socket", &store.get_path("socket")]), "--no-backups");
+    Export::start_with(&cluster, &["--no-backups"]);
 }
 
 #[test]

@@ -111,7 +111,9 @@ fn up_renames_the_credential_of_a_volume_that_it_did_not_see_erased() {
     let credential = fs::read(cluster.directory().join("credential")).unwrap();
     kill_host(&cluster);
     cluster.cluster().directory().erase_enclaves(LOCAL_HOST_NAME).unwrap();
-    assert_success(run_up(cluster.directory()));
+    let output = run_up(cluster.directory());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("new and empty"), "{output:?}");
+    assert_success(output);
     assert_eq!(fs::read(cluster.directory().join("credential.old.1")).unwrap(), credential);
 }
 

@@ -23,6 +23,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use message::Envelope;
+use shutdown::SharedBackups;
 use signer::{PaymentResult, Signer};
 use wallet::{AttemptFailed, LimitReached, Payment};
 
@@ -53,7 +54,7 @@ struct Settings {
 
 struct AttachedSigner {
     signer: Signer,
-    backups: Option<BackupLoop>,
+    backups: Option<SharedBackups>,
 }
 
 #[derive(Deserialize)]
@@ -138,10 +139,13 @@ fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
 fn serve_requests(settings: &Settings, mut signer: Option<AttachedSigner>) -> anyhow::Result<()> {
     let result = answer_requests(settings, &mut signer);
     let Some(AttachedSigner { signer, backups }) = signer else { return result };
-    let backup_result = backups.filter(|_| result.is_ok()).map_or(Ok(()), BackupLoop::stop);
+    let backup_result =
+        backups.as_ref().filter(|_| result.is_ok()).map_or(Ok(()), shutdown::write_last_backup);
+    // Cancels the loop after an error.
+    drop(backups.map(|backups| backups.lock().map(|mut backups| backups.take()).ok()));
     // Also after an error. After a close, `ramvault down` can rule out that this signer is only cut off.
     shutdown::close_volume(&signer.volume)?;
-    result.and(backup_result.context("the last backup failed"))
+    result.and(backup_result)
 }
 
 fn answer_requests(settings: &Settings, signer: &mut Option<AttachedSigner>) -> anyhow::Result<()> {
@@ -175,7 +179,9 @@ fn start_signer(volume: Volume, settings: &Settings) -> anyhow::Result<AttachedS
     let backups = settings.backup_options.clone().map(|options| BackupLoop::start(&volume, options));
     // Only a lack of threads fails it, which says nothing about a request.
     let backups = backups.transpose().map_err(|error| Error::System(error.to_string()))?;
-    shutdown::exit_on_stop_signal(&volume).map_err(|error| Error::System(error.to_string()))?;
+    let backups = backups.map(|backups| SharedBackups::new(Some(backups).into()));
+    shutdown::exit_on_stop_signal(&volume, backups.clone())
+        .map_err(|error| Error::System(error.to_string()))?;
     shutdown::exit_when_fenced(&volume);
     Ok(AttachedSigner { signer: Signer { volume }, backups })
 }
@@ -187,6 +193,7 @@ fn run_request(
     signer: &mut Option<AttachedSigner>,
     settings: &Settings,
 ) -> anyhow::Result<Value> {
+    let _guard = shutdown::begin_request()?;
     ramvault::block_on(handle_request(line, signer, settings))
 }
 
@@ -257,7 +264,9 @@ async fn handle_request(
         Request::Deliver(text) => format_messages(signer.deliver_message(Envelope::decode(&text)?).await?)?,
         Request::Resend { partition } => format_messages(signer.repeat_requests(partition).await?)?,
         Request::Metrics {} => {
-            let backup_metrics = backups.as_ref().map(BackupLoop::encode_metrics).unwrap_or_default();
+            let encode_metrics =
+                |backups: &SharedBackups| Some(backups.lock().ok()?.as_ref()?.encode_metrics());
+            let backup_metrics = backups.as_ref().and_then(encode_metrics).unwrap_or_default();
             json!({ "ok": signer.volume.encode_metrics() + &backup_metrics })
         }
     })

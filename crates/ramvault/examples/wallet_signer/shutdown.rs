@@ -4,10 +4,13 @@ use std::io::Write;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{mem, ptr};
 
+use anyhow::Context;
 use ramvault::{Error, Volume};
+use ramvault_backup::BackupLoop;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -15,9 +18,36 @@ const WARNING_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 /// Lets a request that is already queued start, so that its caller is told to retry.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// The backup disk may hang, and a standby waits until the volume is closed.
+const LAST_BACKUP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A stop signal forces the exit only after an earlier one, and after this is set.
 static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+static IS_STOPPING: AtomicBool = AtomicBool::new(false);
+static REQUEST_LOCK: Mutex<()> = Mutex::new(());
+
+/// The first exit takes the loop.
+pub type SharedBackups = Arc<Mutex<Option<BackupLoop>>>;
+
+/// The last backup waits until the result is dropped, and no request begins after it.
+pub fn begin_request() -> Result<MutexGuard<'static, ()>, Error> {
+    let guard = REQUEST_LOCK.lock().map_err(|_| Error::Closed)?;
+    (!IS_STOPPING.load(SeqCst)).then_some(guard).ok_or(Error::Closed)
+}
+
+/// Covers every request that has succeeded.
+pub fn write_last_backup(backups: &SharedBackups) -> anyhow::Result<()> {
+    IS_STOPPING.store(true, SeqCst);
+    let ((sender, receiver), backups) = (mpsc::channel(), Arc::clone(backups));
+    std::thread::spawn(move || {
+        // A concurrent exit waits for this lock, and so for the backup.
+        let _guard = REQUEST_LOCK.lock();
+        let backups = backups.lock().expect("no holder panics").take();
+        sender.send(backups.map_or(Ok(()), BackupLoop::stop)).ok();
+    });
+    let result = receiver.recv_timeout(LAST_BACKUP_TIMEOUT).context("the last backup did not finish")?;
+    result.context("the last backup failed")
+}
 
 /// Says why, if the close has to wait.
 pub fn close_volume(volume: &Volume) -> Result<(), Error> {
@@ -69,7 +99,7 @@ pub fn exit_when_fenced(volume: &Volume) {
     });
 }
 
-pub fn exit_on_stop_signal(volume: &Volume) -> std::io::Result<()> {
+pub fn exit_on_stop_signal(volume: &Volume, backups: Option<SharedBackups>) -> std::io::Result<()> {
     // A handler would override the disposition that `nohup` has set.
     let hangup = (!is_signal_ignored(SIGHUP)).then_some(SIGHUP);
     let (mut signals, volume) = (Signals::new(hangup.into_iter().chain([SIGINT, SIGTERM]))?, volume.clone());
@@ -78,6 +108,9 @@ pub fn exit_on_stop_signal(volume: &Volume) -> std::io::Result<()> {
         let closing_volume = volume.clone();
         // The status of a process that the signal has killed. A caller that does not read must not delay the exit.
         std::thread::spawn(move || {
+            if let Some(Err(error)) = backups.as_ref().map(write_last_backup) {
+                tracing::error!("{error:#}");
+            }
             close_volume(&closing_volume).ok();
             std::process::exit(128 + signal)
         });

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::{BackupStore, get_directory};
 use crate::example_signer::process::{SignerProcess, create_signer_command};
 use crate::support::alerts::{is_alert_firing, scrape_address};
-use crate::support::{TestCluster, assert_refusal, assert_success, run_with_input, wait_until};
+use crate::support::{Signal, TestCluster, assert_refusal, assert_success, run_with_input, wait_until};
 
 pub fn start_signer_with_backups(
     cluster: &TestCluster,
@@ -66,6 +66,19 @@ fn a_standby_continues_the_chain_of_a_killed_signer() {
     let report = store.restore(&["--dry-run", "--dir", get_directory(&cluster)]);
     assert_eq!(report["written_count"], 4);
     assert_eq!(report["backup"]["increment_count"], store.list_backups().len() - 1);
+}
+
+#[test]
+fn a_stop_signal_writes_a_last_backup() {
+    let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
+    let mut signer =
+        SignerProcess::spawn(create_signer_command(&cluster).args(store.list_hourly_arguments()));
+    signer.call_until_final(&json!({"create": {"wallet": 1, "balance": 100}}));
+    wait_until("the first backup is published", || !store.list_backups().is_empty());
+    signer.call_until_final(&json!({"create": {"wallet": 2, "balance": 100}}));
+    signer.send_signal(Signal::TERM);
+    signer.wait_for_exit();
+    assert_eq!(store.restore(&["--dry-run", "--dir", get_directory(&cluster)])["written_count"], 2);
 }
 
 #[test]
