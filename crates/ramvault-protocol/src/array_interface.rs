@@ -291,7 +291,7 @@ impl fmt::Display for MemberStates {
     "{} of {} members answer as voters and {required_count} must answer in time ({members}){}",
     members.voters.len(),
     members.slot_count,
-    if self.is_recoverable() { "; a majority remains, so `ramvault recover` can restore the array" } else { "" }
+    self.get_recovery_advice()
 )]
 pub struct Unavailability {
     pub members: MemberStates,
@@ -313,6 +313,17 @@ impl Unavailability {
     /// Returns whether the array can serve again, but only after a majority seal.
     pub fn is_recoverable(&self) -> bool {
         self.count_remaining_slots() < self.required_count.into() && !self.is_lost()
+    }
+
+    fn get_recovery_advice(&self) -> &'static str {
+        match (self.is_recoverable(), self.members.voters.len() >= self.seal_count.into()) {
+            (false, _) => "",
+            (true, true) => "; a majority remains, so `ramvault recover` can restore the array",
+            (true, false) => {
+                "; `ramvault recover` needs a majority, so restore the silent members, or run `ramvault declare-dead` \
+                 for those that have died"
+            }
+        }
     }
 
     fn count_remaining_slots(&self) -> usize {

@@ -46,6 +46,18 @@ fn a_home_is_recoverable_until_an_order_makes_it_writable() {
 }
 
 #[test]
+fn a_refusal_promises_a_recovery_only_while_a_majority_answers() {
+    let mut script = start_array(10, 3);
+    restart_members(&mut script, 0..6);
+    assert_no_member_seals(&mut script);
+    assert!(probe_array(&mut script).to_string().contains("a majority remains"));
+    let last_member = script.initial_members[12];
+    script.kill(last_member);
+    let cause = probe_array(&mut script);
+    assert!(cause.is_recoverable() && cause.to_string().contains("needs a majority"), "{cause}");
+}
+
+#[test]
 fn one_declared_death_among_exits_needs_an_order() {
     let mut script = start_cache_array();
     let rebooted = script.initial_members[4];
