@@ -83,7 +83,7 @@ The starved signer lost 64% of its CPU time, failed 2.2 million calls in all pha
 |---|---|
 | Refusals in the zone's outage, 0.08% of the calls | 98% were `Overloaded`. Two thirds came 7 to 13 s after the reboot, on six signers. A stall of 0.8 s uses up a signer's 16,384 open operations. Its cause was not traced |
 | Healing moves 30 to 50 MB/s per machine | The standby's threads were not saturated. [One enclave's refill](shared-enclaves-across-machines.md#the-rebuild-of-28-gb) is slow too |
-| Slow machines start standbys | During the first fills, members that lagged on VMs with half of their CPU time withheld caused about 600 activations |
+| Slow machines start standbys | During the first fills, members that lagged on VMs with half of their CPU time withheld caused about 600 activations. In the simulator, a delay of 1 s causes none, and a member that handles only a fifth of its messages does if they queue for 20 s |
 
 ## The earlier estimates
 

@@ -21,4 +21,4 @@ It cost availability, and lost no data.
 
 **Limit.** With four or more members of an older version, the offer waits like a standby, as before. Waiting for a notice that they cannot report would never end.
 
-**Tests.** `a_closing_server_spares_a_paused_successor_that_has_rewritten_every_sector`, which was expected to fail, `a_closing_server_offers_its_copies_once_a_command_has_followed_a_killed_successor`, and `only_members_of_version_7_tell_that_an_absent_owner_has_not_detached`.
+**Tests.** `a_closing_server_spares_a_paused_successor_that_has_rewritten_every_sector`, which was expected to fail, `a_closing_server_offers_its_copies_once_a_command_has_followed_a_killed_successor`, and `only_members_of_version_7_tell_that_an_absent_owner_has_not_detached`. `a_closing_signer_spares_a_cut_off_successor_beside_members_of_version_6` shows what remains, and is expected to fail.

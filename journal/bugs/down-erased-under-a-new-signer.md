@@ -13,4 +13,4 @@ Stopping the enclaves before the disk access would only have narrowed the gap. I
 
 **Cost.** One more round of requests. If a signer wins the race, the cache members that it had not reached refill after 10 s.
 
-**Tests.** `up_and_down/new_signers.rs`.
+**Tests.** `up_and_down/new_signers.rs`. `a_member_of_release_4_is_not_wiped_under_a_signer_that_attaches_after_its_last_status` shows what remains, and is expected to fail.

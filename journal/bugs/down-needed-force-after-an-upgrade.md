@@ -12,4 +12,4 @@
 
 **Cost.** Up to 12 messages of 34 bytes per join, and only while the volume is closed.
 
-**Test.** `down_needs_no_force_after_an_upgrade_of_a_closed_volume`.
+**Test.** `down_needs_no_force_after_an_upgrade_of_a_closed_volume`. `the_successors_of_members_of_version_6_know_that_the_volume_is_closed` shows what remains, and is expected to fail.

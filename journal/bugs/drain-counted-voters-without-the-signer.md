@@ -16,4 +16,4 @@ A path can also fail after a step has begun. So each `ProbeReply` tells whether 
 
 **Limits.** Members of 0.4.0 or older count as connected, and a session ends only some seconds after its path has failed. `loss_tolerance` in `status --json` counts among the members only.
 
-**Tests.** `a_voter_without_the_signers_session_counts_as_down_for_a_restart`, `a_voter_without_the_signers_session_lowers_can_lose`, `a_voter_without_the_owners_session_counts_as_down` and `no_voter_is_replaced_while_the_signer_would_lack_the_margin`.
+**Tests.** `a_voter_without_the_signers_session_counts_as_down_for_a_restart`, `a_voter_without_the_signers_session_lowers_can_lose`, `a_voter_without_the_owners_session_counts_as_down` and `no_voter_is_replaced_while_the_signer_would_lack_the_margin`. `a_voter_of_version_6_without_the_owners_session_counts_as_down` shows what remains, and is expected to fail.

@@ -22,4 +22,4 @@ A rule therefore either reports a loss that is not permanent, or never reports o
 
 The second rejected rule was right. Its cost was that a loss by reboots blocked every attach without a cache array, and that mode is [deleted](../deleted-modes.md). A slot now counts only if its member was seen to exit or was declared dead. Both histories report `unavailable`, and the operator, who can look at the machines, decides with [`recover`](../recover-command.md).
 
-**Test.** `reboots_are_no_loss_and_one_recover_ends_them`.
+**Test.** `reboots_are_no_loss_and_one_recover_ends_them`. `reboots_of_seven_members_are_reported_as_a_loss` shows what remains, and is expected to fail.

@@ -12,4 +12,4 @@ That left a gap if the later command was killed in between. So `upgrade` now com
 
 **Cost.** One more generation per upgrade. An upgrade that fails after that generation cannot be reverted, even if no array has taken the order yet. The check for a signer of 0.3.0 comes first.
 
-**Tests.** `a_revert_that_races_with_the_end_of_its_upgrade_leaves_no_retired_build_in_the_layout` and `a_revert_is_refused_before_the_arrays_get_the_order_that_retires_its_build`.
+**Tests.** `a_revert_that_races_with_the_end_of_its_upgrade_leaves_no_retired_build_in_the_layout` and `a_revert_is_refused_before_the_arrays_get_the_order_that_retires_its_build`. `a_killed_revert_beside_an_upgrade_of_release_4_leaves_no_retired_build_in_the_layout` shows what remains, and is expected to fail.

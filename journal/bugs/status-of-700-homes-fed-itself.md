@@ -18,6 +18,6 @@
 
 **Cost.** In such a deployment, the members of a daemon that accepts the request and then hangs count as unreachable, although their peers reach them.
 
-**Open.** A status still costs about 0.5 ms of CPU per member, so on those 3 CPUs up to 61% of the members missed its timeout, and `create` left some slots without standbys. An enclave runs one iteration per request, with an `accept` and a wipe of its stack. One request per enclave would save those, but needs a new message. The signer's stall was not measured again, and no test shows this part, which depends on the CPUs' speed.
+**Open.** A status still costs about 0.5 ms of CPU per member, so on those 3 CPUs up to 61% of the members missed its timeout, and `create` left some slots without standbys. An enclave runs one iteration per request, with an `accept` and a wipe of its stack. One request per enclave would save those, but needs a new message. The signer's stall was not measured again.
 
-**Test.** `a_large_survey_omits_the_slots_of_hosts_that_are_only_late`. None covers the count in `create`.
+**Test.** `a_large_survey_omits_the_slots_of_hosts_that_are_only_late`. None covers the count in `create`. `the_status_of_700_homes_finds_the_members_of_late_hosts` and `create_assigns_standbys_on_hosts_whose_last_report_is_late` show what a late report causes, and are expected to fail.

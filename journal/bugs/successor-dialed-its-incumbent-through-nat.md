@@ -16,4 +16,4 @@
 
 **Cost.** None on the data path. An enclave of 0.4.0 ignores the field, so a revert to it still needs such a gateway to route packets back.
 
-**Test.** `a_successor_reaches_its_incumbent_behind_nat`.
+**Test.** `a_successor_reaches_its_incumbent_behind_nat`. `check_revert_to_release_4_behind_nat` shows what remains, and is expected to fail.

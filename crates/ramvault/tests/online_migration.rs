@@ -169,6 +169,19 @@ fn close_cancels_a_migration_and_the_next_signer_continues_it() {
     assert_eq!(attach(&source, 1000).migrate_to(&spec).unwrap().copied_count, 0);
 }
 
+/// Open: neither volume may serve until the retirement's outcome is known (`journal/promises-and-tests.md`).
+#[test]
+#[should_panic(expected = "the migration has failed a call")]
+fn a_cutover_that_outlasts_the_timeout_of_a_call_causes_no_error() {
+    let (source, target) = start_volumes();
+    let volume = attach(&source, 1000);
+    let (result, write) = migrate_with_interruption(&volume, &target, MigrationStep::Retire, || {
+        volume.with_deadline(Instant::now() + Duration::from_secs(1)).write(1, b"held").wait()
+    });
+    result.unwrap();
+    assert!(write.is_ok(), "the migration has failed a call: {write:?}");
+}
+
 #[test]
 fn a_successor_during_the_cutover_fences_the_held_calls() {
     let (source, target) = start_volumes();

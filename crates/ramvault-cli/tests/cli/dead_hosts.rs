@@ -107,3 +107,26 @@ fn a_second_volume_recovers_and_moves_after_the_hosts_of_the_first_have_died() {
     assert_refusal(first.run(&["down", "--force", "--yes"]), "the volume is removed from the layout");
     assert_success(second.run(&["move", "--dead", "--from", &source]));
 }
+
+/// Open: no fix is possible (`journal/layout-takeover.md`).
+#[test]
+#[should_panic(expected = "the declared hosts have decided a layout")]
+fn hosts_that_were_declared_dead_decide_no_layout_behind_a_partition() {
+    let (cluster, mut survivors) =
+        start_hosts(5).create_volume(&["--arrays=1", "--sectors=64", "--standbys=0"]);
+    let (outdated, base) = (copy_directory(cluster.directory()), cluster.cluster().get_layout());
+    let mut dead_hosts = kill_hosts(&mut survivors, &base.arrays[0].members, 3);
+    assert_success(cluster.run(&["declare-dead", "--yes", "--hosts", &join_names(&dead_hosts)]));
+    survivors.iter_mut().for_each(TestHost::kill_daemon);
+    dead_hosts.iter_mut().for_each(TestHost::start);
+    // Hosts that have just started can be late.
+    let is_changed = (0..5).any(|_| {
+        create_command("assign-standbys", outdated.path())
+            .arg("--grace-seconds=88")
+            .output()
+            .unwrap()
+            .status
+            .success()
+    });
+    assert!(!is_changed, "the declared hosts have decided a layout");
+}

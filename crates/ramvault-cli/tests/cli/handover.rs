@@ -182,3 +182,26 @@ fn a_host_without_memory_for_a_second_table_stops_its_members_first_and_says_so(
     }
     load.verify_with(|| cluster.attach());
 }
+
+/// Open: the host cannot hold both enclaves (`journal/prefill.md`).
+#[test]
+#[should_panic(expected = "the slot was down for a refill")]
+fn a_host_without_memory_for_a_second_table_keeps_its_slots_up_during_an_upgrade() {
+    let (cluster, mut hosts) = start_deployment(0);
+    for host in &mut hosts {
+        let path = host.directory().get_deployment_path();
+        let text = std::fs::read_to_string(&path).unwrap().replace("[[host]]", "[[host]]\nmemory_mib = 1");
+        std::fs::write(&path, text).unwrap();
+        host.kill_daemon();
+        host.start();
+    }
+    cluster.wait_until_healthy();
+    crate::planned_work::begin_upgrade(&cluster, &cluster.sign_second_release(), None, |_| ());
+    let mut successor = None;
+    wait_until("a voter runs release 2", || {
+        let status = cluster.get_status();
+        successor = status.iter_members().find(|member| member.release == 2 && member.is_voter()).cloned();
+        successor.is_some()
+    });
+    assert_eq!(successor.unwrap().stop_first_cause, None, "the slot was down for a refill");
+}

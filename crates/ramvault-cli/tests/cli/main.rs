@@ -6,6 +6,7 @@ mod commands;
 mod concurrent_operators;
 mod control_keys;
 mod conversion;
+mod creation;
 mod dead_hosts;
 mod deployment;
 mod enclave;

@@ -2,7 +2,7 @@
 //! On Debian, the packages are fio, qemu-utils and libnbd-bin.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crate::backup::{BackupStore, get_directory};
-use crate::support::{Signal, TestCluster, assert_refusal, run_with_input, send_signal};
+use crate::support::{Signal, TestCluster, assert_refusal, assert_success, run_with_input, send_signal};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -317,4 +317,34 @@ fn a_server_that_is_stopped_during_its_attach_gives_it_up() {
     assert!(exit_status.success(), "the standby continued its attach until the timeout");
     assert!(!socket_path.exists());
     assert!(export.run_qemu_io(&["write 0 4k"]).0);
+}
+
+/// Open: NBD cannot invalidate a client's cache (`journal/limits-of-batches-and-nbd.md`). The cache here is QEMU's
+/// copy-on-read overlay.
+#[test]
+#[should_panic(expected = "the cache has returned the old data")]
+fn a_cache_above_the_server_returns_no_old_data_after_a_takeover() {
+    let cluster = TestCluster::start(1, 64);
+    assert_success(cluster.write_sector(0, &[1; ramvault::SECTOR_BYTES]));
+    let mut export = Export::start_with(&cluster, &[LONG_FENCE_TIMEOUT]);
+    let uri = format!("nbd+unix:///?socket={}", export.get_path("socket").display());
+    let mut command = Command::new("qemu-io");
+    command.args(["-f", "raw", "--snapshot", "--copy-on-read", &uri]);
+    let mut client = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut input, output) = (client.stdin.take().unwrap(), BufReader::new(client.stdout.take().unwrap()));
+    let mut results =
+        output.lines().map(Result::unwrap).filter(|line| line.contains("read ") || line.contains("failed"));
+    let mut has_old_data = || {
+        writeln!(input, "read -P 1 0 4k").unwrap();
+        results.next().unwrap().contains("read 4096/4096 bytes")
+    };
+    assert!(has_old_data());
+    cluster.attach().write(0, &[2; ramvault::SECTOR_BYTES]).wait().unwrap();
+    // Its next request to the members shows the server that it is fenced.
+    export.run_qemu_io(&["read 0 4k"]);
+    export.wait_for_failure();
+    let is_stale = has_old_data();
+    drop(input);
+    client.wait().unwrap();
+    assert!(!is_stale, "the cache has returned the old data");
 }

@@ -162,6 +162,17 @@ fn reboots_are_no_loss_and_one_recover_ends_them() {
     cluster.wait_until_healthy();
 }
 
+/// Open: new machines at the addresses of cut-off ones answer alike (`journal/bugs/replacement-machines-reported-a-loss.md`).
+#[test]
+#[should_panic(expected = "the loss is not reported")]
+fn reboots_of_seven_members_are_reported_as_a_loss() {
+    let (cluster, mut hosts) = start_deployment(5, "--standbys=0");
+    reboot_hosts(&mut hosts[..3]);
+    let status = cluster.wait_for_reports();
+    assert!(status.arrays[HOME].members.iter().filter(|member| member.report.is_blank).count() >= 7);
+    assert_eq!(status.arrays[HOME].state, Lost, "the loss is not reported");
+}
+
 #[test]
 fn reboots_of_seven_members_lose_an_array_only_once_they_are_declared_dead() {
     let (cluster, mut hosts) = start_deployment(5, "--standbys=0");

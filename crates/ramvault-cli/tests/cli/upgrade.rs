@@ -9,6 +9,7 @@ use crate::support::{
 };
 use ramvault::{Volume, block_on};
 use ramvault_channel::VersionRange;
+use ramvault_enclave::control::{MemberRequest, Request};
 use ramvault_host::{ArrayState, Build, LocalCluster, MemberState, SlotId, UpgradeOptions, VolumeOptions};
 
 /// Writes the enclave with `suffix` appended: it behaves the same, and has another measurement.
@@ -270,6 +271,34 @@ fn a_revert_is_refused_before_the_arrays_get_the_order_that_retires_its_build() 
     };
     cluster.cluster().upgrade(&Build::load(binary.as_ref()).unwrap(), &options, &revert_upgrade).unwrap();
     assert!(once.is_completed());
+}
+
+/// Open: a command of release 0.4.0 checks the layout, and then sends its order without a generation
+/// (`journal/bugs/revert-raced-with-min-release.md`). The test sends that order, after a revert that was killed.
+#[test]
+#[should_panic(expected = "a slot keeps a retired build")]
+fn a_killed_revert_beside_an_upgrade_of_release_4_leaves_no_retired_build_in_the_layout() {
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
+    assert_success(cluster.run(&["upgrade", &cluster.sign_second_release(), "--keep-min-release"]));
+    // The order must precede the first swap, which a build that does not start ensures.
+    let (first_path, VersionRange { min, max }) =
+        (cluster.directory().join("first"), VersionRange::SUPPORTED);
+    crate::support::compile_fake_enclave(&first_path, min, max);
+    let first_binary = sign_binary(&cluster, &first_path, "1");
+    crate::planned_work::begin_upgrade(&cluster, &first_binary, None, |_| ());
+    let list_releases = || {
+        let layout = cluster.cluster().get_layout();
+        Vec::from_iter(layout.arrays[0].members.iter().map(|member| member.certificate.release))
+    };
+    let slot = list_releases().iter().position(|&release| release == 2).unwrap();
+    let order = cluster.cluster().directory().load_release_key().unwrap().sign_min_release(2);
+    let (mut client, key) = cluster.connect_member(0, slot);
+    wait_until("the array has raised min_release", || {
+        let request = MemberRequest::RaiseMinRelease(order.clone());
+        client.call(&Request::ForMember { key, request }, TIMEOUT).unwrap();
+        cluster.get_status().arrays[0].members[slot].report.min_release == 2
+    });
+    assert_eq!(list_releases(), [2; 13], "a slot keeps a retired build");
 }
 
 #[test]

@@ -328,4 +328,12 @@ mod tests {
         assert_eq!(list_surveyed_hosts(65).len(), 12);
         assert_eq!(list_surveyed_hosts(700), ["h0".to_owned()].into());
     }
+
+    /// Open bug: a member without a report or a survey counts as unreachable
+    /// (journal/bugs/status-of-700-homes-fed-itself.md).
+    #[test]
+    #[should_panic(expected = "the members of late hosts count as unreachable")]
+    fn the_status_of_700_homes_finds_the_members_of_late_hosts() {
+        assert_eq!(list_surveyed_hosts(700).len(), 12, "the members of late hosts count as unreachable");
+    }
 }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use ramvault_codec::Geometry;
 use ramvault_simulator::ReadValue::Written;
-use ramvault_simulator::{MessageKind, NodeId, RuleId};
+use ramvault_simulator::{FIRST_RELEASE, MessageKind, NodeId, RuleId};
 
-use ramvault_protocol::Slot;
+use ramvault_protocol::{Slot, SlotSet};
 
 use crate::script::*;
 
@@ -174,9 +174,8 @@ fn a_proposer_that_was_often_preempted_does_not_yield_to_its_own_abandoned_ballo
     assert!(script.run_until(Duration::from_millis(250), |cluster| cluster.get_record(0).segment > segment));
 }
 
-#[test]
-fn the_death_of_a_proposer_that_was_often_preempted_pauses_the_array_for_under_a_second() {
-    let mut script = Script::start();
+/// Returns whether the array has a new record 600 ms after the death of a proposer that was often preempted.
+fn has_resumed_after_proposer_death(mut script: Script) -> bool {
     let proposer = script.initial_members[3];
     preempt_proposer(&mut script, proposer, 5);
     drop_promises(&mut script, proposer);
@@ -184,7 +183,22 @@ fn the_death_of_a_proposer_that_was_often_preempted_pauses_the_array_for_under_a
     script.begin_attach(0);
     script.wait_until("the proposer seals", |cluster| cluster.get_status(proposer).is_sealed);
     script.kill(proposer);
-    assert!(script.run_until(Duration::from_millis(600), |cluster| cluster.get_record(0).segment > segment));
+    script.run_until(Duration::from_millis(600), |cluster| cluster.get_record(0).segment > segment)
+}
+
+#[test]
+fn the_death_of_a_proposer_that_was_often_preempted_pauses_the_array_for_under_a_second() {
+    assert!(has_resumed_after_proposer_death(Script::start()));
+}
+
+/// Members of release 0.3.0 announce no round trip, so the voters yield for longer (`journal/seal-pauses.md`).
+#[test]
+#[should_panic(expected = "the array is still sealed")]
+fn the_death_of_a_proposer_pauses_an_array_with_a_member_of_version_5_for_under_a_second() {
+    let script = Script::start_with(|config| {
+        (config.version_5_slots, config.initial_release) = (SlotSet::from_iter([Slot(12)]), FIRST_RELEASE + 1)
+    });
+    assert!(has_resumed_after_proposer_death(script), "the array is still sealed");
 }
 
 #[test]

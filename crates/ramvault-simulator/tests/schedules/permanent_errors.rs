@@ -115,6 +115,26 @@ fn blank_enclaves_beside_a_silent_majority_do_not_make_an_array_lost() {
     script.resume_service(Written(V1));
 }
 
+/// Open: the probe gets the same answers as after seven real crashes (`journal/bugs/blank-answers-added-up-to-a-loss.md`).
+#[test]
+#[should_panic(expected = "an intact array is reported as lost")]
+fn blank_enclaves_that_a_hostile_host_starts_do_not_make_an_array_lost() {
+    let mut script = Script::start();
+    let (members, prober) = (script.initial_members.clone(), start_probe(&mut script));
+    script.drop_messages(match_kind(MessageKind::Join));
+    let hidden_members = members[..7].to_vec();
+    script.drop_messages(move |envelope| envelope.to == prober && hidden_members.contains(&envelope.from));
+    let blanks = Vec::from_iter((0..7).map(|slot| script.start_member(0, slot)));
+    script.run_for(SETTLING_TIME);
+    let is_loss_reported = has_reported_loss(&script, prober);
+    for (slot, blank) in blanks.into_iter().enumerate() {
+        script.kill(blank);
+        script.set_route(0, slot, members[slot]);
+    }
+    script.resume_service(Written(V1));
+    assert!(!is_loss_reported, "an intact array is reported as lost");
+}
+
 /// Restarts slots 10 to 12, and ends their sessions with all but `connected_member`. Returns whether a probe reports a loss.
 fn probe_after_three_restarts(script: &mut Script, connected_member: Option<NodeId>) -> bool {
     script.run_for(Duration::from_millis(50));

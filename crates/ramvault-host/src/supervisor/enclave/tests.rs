@@ -1,4 +1,5 @@
 mod assignments;
+mod erasure;
 mod sites;
 
 use std::io::{BufRead, BufReader, Write};
