@@ -216,6 +216,41 @@ fn a_fenced_signer_keeps_no_plaintext_once_its_silent_home_has_answered() {
     assert_eq!(Arc::strong_count(&body), 2);
 }
 
+/// Open: the signer cannot know whether it has the only copy (`journal/only-copy.md`).
+#[test]
+#[should_panic(expected = "the fenced signer keeps the erased plaintext")]
+fn a_fenced_signer_that_is_cut_off_from_a_home_keeps_no_key_that_its_successor_has_erased() {
+    let mut cluster = start_volume_cluster();
+    let config = VolumeConfig { write_routing: WriteRouting::AlwaysDirect, ..VolumeConfig::default() };
+    let (mut signer, sector) = (Signer::attach_with_config(&mut cluster, config), SECTOR.into());
+    let body = Arc::new(SecretBytes::zeroed(signer.volume.get_layout().body_bytes()).into());
+    let write = SectorWrite { sector, body: Some(Arc::clone(&body)), expected_version: None };
+    let write = signer.submit(Operation::Write(write));
+    signer.wait_for_result(&mut cluster, write, SETTLING_TIME).unwrap().unwrap();
+    signer.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    let outage = cluster.isolate(&signer.get_writers()[..1]);
+
+    let mut successor = Signer::attach(&mut cluster);
+    let discard =
+        successor.submit(Operation::Write(SectorWrite { sector, body: None, expected_version: None }));
+    let Some(Ok(Outcome::Written(version))) = successor.wait_for_result(&mut cluster, discard, SETTLING_TIME)
+    else {
+        panic!("the discard has failed")
+    };
+    let erasure = successor.submit(Operation::WaitErased { sector, version });
+    successor.wait_for_result(&mut cluster, erasure, SETTLING_TIME).unwrap().unwrap();
+    signer.submit(Operation::Read { sector });
+    signer.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    assert_eq!(signer.volume.get_status(), &VolumeStatus::Failed(VolumeError::Fenced { epoch: 2 }));
+    let reference_count = Arc::strong_count(&body);
+
+    cluster.remove_rule(outage);
+    signer.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    // The cluster's oracle and this test each hold one reference.
+    assert_eq!(Arc::strong_count(&body), 2);
+    assert_eq!(reference_count, 2, "the fenced signer keeps the erased plaintext");
+}
+
 #[test]
 fn a_standby_that_misses_a_home_does_not_fence_a_signer_that_attached_after_its_check() {
     let mut cluster = start_volume_cluster();
