@@ -171,7 +171,11 @@ fn a_proposer_that_was_often_preempted_does_not_yield_to_its_own_abandoned_ballo
     script.run_for(Duration::from_millis(310));
     assert_eq!(script.get_record(0).segment, segment, "the other voters have not yielded");
     script.remove_rule(rule);
-    assert!(script.run_until(Duration::from_millis(250), |cluster| cluster.get_record(0).segment > segment));
+    // Another voter would otherwise end the segment for it.
+    script.drop_messages(move |sent| sent.get_kind() == MessageKind::Probe && sent.from != proposer);
+    let is_decided =
+        script.run_until(Duration::from_millis(200), |cluster| cluster.get_record(0).segment > segment);
+    assert!(is_decided, "the proposer has yielded to its own ballot");
 }
 
 /// Returns whether the array has a new record 600 ms after the death of a proposer that was often preempted.

@@ -459,6 +459,13 @@ fn a_standby_that_is_below_one_voters_hold_catches_up_between_seals() {
     cluster.run_for(Duration::from_millis(30));
     let segment = cluster.get_record(0).segment;
     cluster.heal();
+    let is_behind = |cluster: &Cluster| cluster.get_status(standby).last < cluster.get_commit(0);
+    cluster.wait_until("the standby promises", |cluster| {
+        cluster.get_prefill_status(standby).is_some_and(|status| status.stage == PrefillStage::Promised)
+    });
+    assert!(is_behind(&cluster));
+    let has_caught_up = cluster.run_until(Duration::from_millis(3), |cluster| !is_behind(cluster));
+    assert!(has_caught_up, "the standby has delayed its catch-up");
     let is_voter =
         cluster.run_until(Duration::from_secs(2), |cluster| cluster.get_status(standby).role == Role::Voter);
     assert!(is_voter, "the standby does not vote in segment {}", cluster.get_record(0).segment);

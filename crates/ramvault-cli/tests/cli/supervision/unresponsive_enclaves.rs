@@ -203,7 +203,18 @@ fn the_slot_of_an_unidentified_enclave_heals_without_a_standby() {
 
 #[test]
 fn a_hung_enclave_of_an_unknown_array_is_not_killed_for_its_successor() {
-    let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
+    check_hung_enclave_of_unknown_array(&[]);
+}
+
+/// Unlike a shared enclave that has published nothing, a dedicated one has an entry in the slot table.
+#[test]
+fn a_hung_dedicated_enclave_of_an_unknown_array_is_not_killed_for_its_successor() {
+    check_hung_enclave_of_unknown_array(&[crate::support::LITERAL]);
+}
+
+fn check_hung_enclave_of_unknown_array(options: &[&str]) {
+    let options = [&["--standbys=0", "--grace-seconds=1"], options].concat();
+    let (cluster, mut hosts) = start_unidentified_deployment(5, &options);
     let pid = adopt_paused_member(&cluster, &mut hosts[0]);
     std::thread::sleep(RETURN_TIME);
     assert!(is_running(pid), "the host has killed an enclave that may vote in another volume");

@@ -7,11 +7,13 @@ use std::time::Duration;
 use super::fixture::create_distinct_build;
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::{
-    Signal, TestCluster, assert_success, create_command, is_running, send_signal, wait_until,
+    LITERAL, Signal, TestCluster, assert_success, create_command, is_running, send_signal, wait_until,
 };
 
 const DOMAINS: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];
 const VOLUME: [&str; 4] = ["--arrays", "1", "--sectors", "1000"];
+/// A shared enclave outlives a member that leaves, so its process id would not show that.
+const DEDICATED_VOLUME: [&str; 3] = ["--arrays=1", "--sectors=1000", LITERAL];
 /// A host repeats a request to leave every second.
 const OBSERVATION_TIME: Duration = Duration::from_secs(3);
 
@@ -35,7 +37,7 @@ fn restart_with_state(hosts: &mut [TestHost], state: &[u8]) {
 
 #[test]
 fn a_state_file_from_before_a_move_ends_no_voter() {
-    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&VOLUME);
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&DEDICATED_VOLUME);
     let state = fs::read(get_state_path(&hosts[6])).unwrap();
     assert_success(cluster.run(&["move", "--from", "h0", "--to", "h5,h6", "--margin", "2"]));
     let pids = cluster.list_member_pids();
@@ -45,7 +47,7 @@ fn a_state_file_from_before_a_move_ends_no_voter() {
 
 #[test]
 fn a_state_file_from_before_an_upgrade_ends_no_voter() {
-    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&VOLUME);
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&DEDICATED_VOLUME);
     let state = fs::read(get_state_path(&hosts[6])).unwrap();
     assert_success(cluster.run(&["upgrade", &create_distinct_build(cluster.directory(), "2")]));
     let pids = cluster.list_member_pids();
@@ -56,10 +58,10 @@ fn a_state_file_from_before_an_upgrade_ends_no_voter() {
 #[test]
 fn a_state_file_of_an_erased_volume_ends_no_voter() {
     let deployment = TestDeployment::start(&DOMAINS, "");
-    assert_success(deployment.run_create(&VOLUME));
+    assert_success(deployment.run_create(&DEDICATED_VOLUME));
     let state = fs::read(get_state_path(&deployment.hosts[6])).unwrap();
     assert_success(create_command("down", deployment.directory.path()).arg("--yes").output().unwrap());
-    let (cluster, mut hosts) = deployment.create_volume(&VOLUME);
+    let (cluster, mut hosts) = deployment.create_volume(&DEDICATED_VOLUME);
     let pids = cluster.list_member_pids();
     restart_with_state(&mut hosts, &state);
     assert_no_exit(&pids);
@@ -67,7 +69,7 @@ fn a_state_file_of_an_erased_volume_ends_no_voter() {
 
 #[test]
 fn a_state_file_of_a_reverted_move_ends_no_voter() {
-    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&VOLUME);
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&DEDICATED_VOLUME);
     let mut state: serde_json::Value =
         serde_json::from_slice(&fs::read(get_state_path(&hosts[6])).unwrap()).unwrap();
     state.as_object_mut().unwrap().retain(|name, _| name != "checksum" && name != "signature");

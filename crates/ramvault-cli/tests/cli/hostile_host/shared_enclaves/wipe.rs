@@ -143,12 +143,28 @@ fn check_erasure_of_send_queue(is_initial_member: bool) {
         send_requests(200);
         group.enclaves[0].get_status(key).transport.counters.dropped_count > 0
     });
+    let (memory, searcher) =
+        (group.enclaves[0].open_memory(key, genesis.geometry).unwrap(), create_searcher(&shards));
     if is_initial_member {
+        let count_matches = |enclave: &SharedEnclave| -> usize {
+            dump_memory(enclave, &memory).iter().map(|bytes| searcher.find_iter(bytes).count()).sum()
+        };
+        let full_match_count = count_matches(&group.enclaves[0]);
         let joiner_key = group.start_joiner(genesis, 12);
         wait_until("the joiner votes", || {
             send_requests(1);
             group.enclaves[12].get_status(joiner_key).member.role == Role::Voter
         });
+        wait_until("slot 0 has the record", || {
+            group.enclaves[0].get_status(key).member.record.segment > segment
+        });
+        // No write has followed, so only the segment's end can have wiped the queue. The table still has its shards.
+        let match_count = count_matches(&group.enclaves[0]);
+        eprintln!("MATCHES {match_count} {full_match_count}");
+        assert!(
+            match_count < full_match_count / 2,
+            "the seal has left {match_count} of {full_match_count} fragments"
+        );
     }
     let discard_sector = |sector| {
         send_requests(1);
@@ -165,9 +181,8 @@ fn check_erasure_of_send_queue(is_initial_member: bool) {
             erasure.is_finished()
         });
     });
-    let memory = group.enclaves[0].open_memory(key, genesis.geometry).unwrap();
     let mappings = dump_memory(&group.enclaves[0], &memory);
-    assert!(!has_match(&create_searcher(&shards), &mappings), "a member's queue has a shard");
+    assert!(!has_match(&searcher, &mappings), "a member's queue has a shard");
 }
 
 /// Tries each run of 32 bytes that looks random.
