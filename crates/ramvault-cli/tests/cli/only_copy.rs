@@ -13,6 +13,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use ramvault::{Error, OnlineMigrationSpec, Options, Volume, block_on};
 use ramvault_host::ArrayState;
 use serde_json::{Value, json};
@@ -191,8 +192,11 @@ fn a_forced_close_counts_the_dropped_sectors() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     let volume = fill_home(&cluster);
     crash_home(&cluster);
-    let close = volume.close();
-    wait_until("the close waits", || volume.get_metrics().only_copy_sector_count > 0);
+    let mut close = Box::pin(volume.close());
+    wait_until("the close waits", || {
+        assert_eq!(close.as_mut().now_or_never(), None, "the close has dropped the only copy");
+        volume.get_metrics().only_copy_sector_count > 0
+    });
     assert_eq!(block_on(volume.force_close(Duration::ZERO)), Ok(SECTOR_COUNT));
     block_on(close).unwrap();
 }

@@ -75,6 +75,7 @@ fn a_standby_without_a_read_quorum_does_not_fence_the_owner() {
     let standby = script.begin_attach(0);
     let restriction = script.restrict_writer(standby, &initial_members[..9]);
     script.run_for(SETTLING_TIME);
+    assert!(script.get_record(0).is_owner(writer.get_key()), "the standby has fenced the owner");
     script.write(writer, SECTOR, V2);
     script.remove_rule(restriction);
     script.wait_until("the standby attaches", |cluster| cluster.is_attached(standby));

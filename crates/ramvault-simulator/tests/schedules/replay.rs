@@ -150,6 +150,31 @@ fn old_read_replies_satisfy_no_later_read() {
     script.resume_service(Written(V2));
 }
 
+#[test]
+fn a_replayed_entry_without_spares_removes_no_spare() {
+    let mut script = Script::start_with(|config| config.writer.late_member_margin = 0);
+    let (writer, members, version) =
+        (script.writer, script.initial_members.clone(), script.get_next_version());
+    // The writer sends the spares only once slot 12 is late.
+    script.isolate(&members[12..]);
+    let recording = script.copy_messages(move |envelope| carries_entry(envelope, version));
+    let token = script.begin_write(writer, SECTOR, V2);
+    script.run_for(Duration::from_millis(1));
+    let first_entries = script.remove_rule(recording);
+    script.wait_until("the write commits", |cluster| cluster.is_committed(writer, token));
+    let count_spares = |script: &Script| {
+        let shards = members.iter().flat_map(|&member| list_shards(script, member));
+        shards
+            .filter(|held| held.shard_index >= SLOT_COUNT && held.bytes.is_some() && held.version == version)
+            .count()
+    };
+    let spare_count = count_spares(&script);
+    assert!(spare_count > 0);
+    first_entries.into_iter().filter(|sent| sent.to != members[12]).for_each(|sent| script.deliver(sent));
+    assert_eq!(count_spares(&script), spare_count);
+    script.resume_service(Written(V2));
+}
+
 /// Blockscape's double signature: its record of past signatures was too short.
 #[test]
 fn a_write_replayed_after_every_log_was_trimmed_is_rejected() {

@@ -356,6 +356,7 @@ fn raising_min_member_version_refuses_older_members_and_clients() {
     );
     network.wait_until(|network| {
         let endpoint = network.get_node(old_client).get_endpoint();
+        assert!(!endpoint.is_connected(Slot(1)), "the member has admitted a client of version 5");
         endpoint.is_connected(Slot(2)) && endpoint.get_last_refusal(Slot(1)) == Some(&expected)
     });
 }

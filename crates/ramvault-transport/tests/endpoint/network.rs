@@ -276,6 +276,7 @@ impl Network {
         has_input
     }
 
+    #[track_caller]
     pub fn wait_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
         let deadline = Instant::now() + Duration::from_secs(60);
         while !condition(self) {

@@ -99,6 +99,51 @@ fn a_read_quorum_with_returned_members_adopts_an_accepted_majority_record() {
 }
 
 #[test]
+fn a_forced_write_that_has_committed_hides_no_later_entry() {
+    let mut script = Script::start_with(|config| config.writer.late_member_margin = 0);
+    let (writer, members) = (script.writer, script.initial_members.clone());
+    let (forced_version, returning_member) = (script.get_next_version(), members[9]);
+    // The first write has no spares, and the second has enough for nine members to decode it.
+    script.drop_messages(match_kind(MessageKind::CatchUp));
+    let late_members = members[10..].to_vec();
+    let acknowledgments =
+        script.hold_messages(move |sent| sent.to == writer && late_members.contains(&sent.from));
+    let token = script.begin_write(writer, SECTOR, V2);
+    script.run_for(Duration::from_millis(1));
+    script.drop_messages(move |envelope| carries_entry(envelope, forced_version));
+    script.run_for(Duration::from_millis(300));
+    script.drop_messages(move |envelope| envelope.to == writer);
+    script.begin_write(writer, SECTOR + 1, V3);
+    script.run_for(Duration::from_millis(1));
+    // Only the returning member learns that the first write has committed.
+    script.restrict_writer(writer, &[returning_member]);
+    let held = script.remove_rule(acknowledgments).into_iter();
+    held.filter(|sent| !is_acknowledgment(sent, forced_version.next())).for_each(|sent| script.deliver(sent));
+    assert!(script.is_committed(writer, token));
+    script.wait_until("the notice arrives", |cluster| {
+        cluster.get_status(returning_member).commit == forced_version
+    });
+    script.kill(writer);
+    members[10..].iter().for_each(|&member| script.kill(member));
+    script.heal();
+
+    let partition = script.isolate(&[returning_member]);
+    let level = script.drop_messages(match_kind(MessageKind::Leveled));
+    script.order_recovery(0, &members[9..]);
+    script.wait_until("nine members force the first write", |cluster| {
+        members[..9].iter().all(|&member| cluster.get_status(member).counters.late_spares > 0)
+    });
+    script.run_for(SETTLING_TIME);
+    script.remove_rule(partition);
+    script.run_for(SETTLING_TIME);
+    script.remove_rule(level);
+    let successor = script.begin_attach(0);
+    let is_attached = script.run_until(Duration::from_secs(60), |cluster| cluster.is_attached(successor));
+    assert!(is_attached, "10 voters answer, but the signer has not attached");
+    assert_eq!([SECTOR, SECTOR + 1].map(|sector| script.read(successor, sector)), [Written(V2), Written(V3)]);
+}
+
+#[test]
 fn a_forced_write_above_the_next_start_does_not_block_the_level() {
     let mut script = Script::start_with(|config| config.writer.late_member_margin = 0);
     script.wait_until_at_rest();

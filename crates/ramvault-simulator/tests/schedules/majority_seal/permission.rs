@@ -134,10 +134,11 @@ fn an_order_removes_no_member_that_answers() {
     assert_no_member_seals(&mut script);
     restart_members(&mut script, 0..4);
     script.order_recovery(0, &initial_members[..6]);
-    wait_until_recovered(&mut script);
+    script.wait_until("the seal ends", has_majority_sealed);
     assert!(
         initial_members[4..].iter().all(|member| script.get_record(0).find_slot(member.get_key()).is_some())
     );
+    wait_until_recovered(&mut script);
 }
 
 #[test]

@@ -160,7 +160,6 @@ fn check_erasure_of_send_queue(is_initial_member: bool) {
         });
         // No write has followed, so only the segment's end can have wiped the queue. The table still has its shards.
         let match_count = count_matches(&group.enclaves[0]);
-        eprintln!("MATCHES {match_count} {full_match_count}");
         assert!(
             match_count < full_match_count / 2,
             "the seal has left {match_count} of {full_match_count} fragments"
