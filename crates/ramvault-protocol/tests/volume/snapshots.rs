@@ -179,8 +179,11 @@ fn a_partial_snapshot_has_the_committed_value_beneath_open_writes() {
     simulation.write(signer, sector);
     simulation.run_all_arrays(signer);
     let committed = ScanValue::Stored(simulation.checker.get_current_value(sector).clone());
-    (0..2).for_each(|_| _ = simulation.write(signer, sector));
-    simulation.run_confirmations(signer);
+    // A direct write is sent only after a confirmation.
+    for _ in 0..2 {
+        simulation.write(signer, sector);
+        simulation.run_confirmations(signer);
+    }
     simulation.deliver_event(signer, 0, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
     simulation.submit_command(signer, 0, SnapshotCommand::StartPartial);
     simulation.run_confirmations(signer);

@@ -605,7 +605,10 @@ fn a_standby_that_cannot_reach_any_hold_exits_so_that_its_host_starts_another() 
     script.remove_rule(partition);
     script.release(rule);
     script.wait_until_stage(standby, PrefillStage::Ready);
-    script.wait_until_role(standby, Role::Retired);
+    script.wait_until("the standby exits", |cluster| {
+        assert_eq!(cluster.get_record(0).find_slot(standby.get_key()), None, "a swap lists the standby");
+        cluster.get_status(standby).role == Role::Retired
+    });
     script.resume_service(Written(V2));
 }
 

@@ -90,7 +90,8 @@ fn delayed_records_of_a_closed_channel_do_not_reach_a_later_one() {
         (network.genesis.compute_id(), [1, 2].map(|byte| NodeKey([byte; 32])));
     let mut peer = RawPeer::connect(&mut network, &node);
     // It keeps the session open.
-    peer.open_channel(&mut network, other_array.genesis.compute_id(), 9, Some(old_key)).unwrap();
+    let other_channel =
+        peer.open_channel(&mut network, other_array.genesis.compute_id(), 9, Some(old_key)).unwrap();
     let old_channel = peer.open_channel(&mut network, array_id, 1, Some(old_key)).unwrap();
     peer.send_frame(
         &[encode_message(old_channel, 1, 1), encode_record(CLOSE, old_channel, 1, &[0])].concat(),
@@ -105,8 +106,9 @@ fn delayed_records_of_a_closed_channel_do_not_reach_a_later_one() {
         encode_record(CLOSE, new_channel, 1, &[0]),
     ];
     peer.send_frame(&[&late_records.concat()[..], &encode_message(new_channel, 2, 4)].concat());
-    network.wait_until(|network| network.get_node(0).received.len() >= 2);
-    assert_eq!(network.get_node(0).received, [(old_key, 1), (new_key, 4)]);
+    peer.send_frame(&encode_message(other_channel, 9, 5));
+    network.wait_until(|network| network.get_node(0).received.contains(&(old_key, 5)));
+    assert_eq!(network.get_node(0).received, [(old_key, 1), (new_key, 4), (old_key, 5)]);
     assert_eq!(network.get_node(0).get_endpoint().find_assigned_slot(new_key), Some(Slot(4)));
     assert!(!network.get_node(0).get_endpoint().has_session(old_key));
 }
@@ -120,10 +122,11 @@ fn a_session_cannot_send_on_the_channel_of_another() {
     let mut stranger =
         RawPeer::connect(&mut network, &LocalNode::client(&TestKeys::generate().credential_key));
     stranger.send_frame(&[encode_record(CLOSE, channel, 1, &[0]), encode_message(channel, 1, 7)].concat());
-    stranger.read_record(&mut network, &[CLOSE]);
+    network.advance_time(std::time::Duration::from_millis(100));
     owner.send_frame(&encode_message(channel, 1, 8));
     network.advance_time(std::time::Duration::from_millis(100));
     assert_eq!(network.get_node(0).received, [(node.get_key(), 8)]);
+    stranger.read_record(&mut network, &[CLOSE]);
 }
 
 #[test]
