@@ -114,11 +114,15 @@ fn a_call_outlasts_the_wait_for_a_hung_owner_after_a_long_outage() {
     let (mut cluster, mut owner, _) = crash_home_of_idle_signer();
     let mut successor = take_over_during_outage(&mut cluster, &mut owner);
     cluster.isolate(&owner.get_writers());
-    successor.run_until(&mut cluster, VolumeConfig::default().attach_timeout, |_| false);
+    let attach_timeout = VolumeConfig::default().attach_timeout;
+    successor.run_until(&mut cluster, attach_timeout, |_| false);
+    successor.volume.handle_timeout(attach_timeout);
     recover_home(&mut cluster);
     successor.run_until(&mut cluster, Duration::from_millis(1_500), |_| false);
     assert_eq!(cluster.get_record(HOME).get_epoch(), 1, "the wait has ended");
     let read = successor.submit(Operation::Read { sector: u64::from(SECTOR) + 1 });
+    // A call to a home that has missed its attach is refused after 100 ms.
+    successor.volume.handle_timeout(attach_timeout + Duration::from_millis(200));
     let result = successor.wait_for_result(&mut cluster, read, OUTAGE_DURATION);
     assert!(matches!(result, Some(Ok(_))), "{result:?}");
 }
