@@ -340,6 +340,11 @@ fn raising_min_member_version_refuses_older_members_and_clients() {
     network.wait_until(|network| network.count_connected(old_member) == SLOT_COUNT - 1);
     let now = network.get_time();
     network.get_node(1).get_endpoint().raise_min_member_version(now, 6);
+    let old_key = network.get_node(old_member).key;
+    assert!(
+        !network.get_node(1).get_endpoint().has_session(old_key),
+        "a member of version 5 keeps its session"
+    );
     let expected = Refusal::UnsupportedVersion {
         offered,
         supported: VersionRange { min: 6, ..VersionRange::SUPPORTED },
@@ -347,7 +352,6 @@ fn raising_min_member_version_refuses_older_members_and_clients() {
     network.wait_until(|network| {
         network.get_node(old_member).get_endpoint().get_last_refusal(Slot(1)) == Some(&expected)
     });
-    let old_key = network.get_node(old_member).key;
     assert!(!network.get_node(1).get_endpoint().has_session(old_key));
     let old_client = network.add_node(
         LocalNode::client(&network.keys.credential_key).with_versions(offered),

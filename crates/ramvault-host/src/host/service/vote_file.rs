@@ -122,6 +122,8 @@ mod tests {
         file.save_acceptor(&Acceptor::default()).unwrap();
         backup.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
         assert!(file.load_acceptor().is_recovering, "a restored file passed as the last one");
+        fs::remove_file(file.get_memory_stamp_path().unwrap()).unwrap();
+        assert!(file.load_acceptor().is_recovering, "a restored file passed as the last one after a reboot");
     }
 
     #[test]
