@@ -6,7 +6,7 @@ use ramvault_codec::Geometry;
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{PrefillKind, PrefillStage, Role};
 use ramvault_simulator::ReadValue::{Corrupt, Written};
-use ramvault_simulator::{Corruption, FIRST_RELEASE, MessageKind, NodeId};
+use ramvault_simulator::{Cluster, Corruption, FIRST_RELEASE, MessageKind, NodeId};
 use rand::{RngExt, SeedableRng};
 
 use crate::script::*;
@@ -71,6 +71,35 @@ fn joiners_serve_catch_up_once_a_sector_of_unknown_version_is_overwritten() {
     let writer = script.attach(0);
     script.write(writer, SECTOR, V2);
     script.resume_service(Written(V2));
+}
+
+#[test]
+fn a_successor_is_not_ready_while_a_copied_sector_waits_for_repair() {
+    let mut script = Script::start();
+    let incumbent = script.initial_members[0];
+    script.corrupt(incumbent, SECTOR, Corruption::FlipBit(SHARD_BIT));
+    let repairs = script.drop_messages(match_kind(MessageKind::Fetch));
+    let successor = script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Successor);
+    let is_ready =
+        |cluster: &Cluster| cluster.get_prefill_status(successor).unwrap().stage == PrefillStage::Ready;
+    assert!(!script.run_until(SETTLING_TIME, is_ready), "the successor is ready without the sector");
+    script.remove_rule(repairs);
+    script.wait_until("the successor is ready", is_ready);
+}
+
+#[test]
+fn a_joiner_does_not_vote_while_a_sector_waits_for_repair() {
+    let mut script = Script::start();
+    let members = script.initial_members.clone();
+    script.declare_sector_lost(0, SECTOR);
+    members[1..4].iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    let joiner = script.restart_member(0, 0);
+    let repairs =
+        script.drop_messages(move |sent| sent.from == joiner && sent.get_kind() == MessageKind::Fetch);
+    let is_voter = |cluster: &Cluster| cluster.get_status(joiner).role == Role::Voter;
+    assert!(!script.run_until(SETTLING_TIME, is_voter), "the joiner votes without a proof of the loss");
+    script.remove_rule(repairs);
+    script.wait_until("the joiner votes", is_voter);
 }
 
 /// The scrub tells only the incumbent, after the successor has copied the shard.

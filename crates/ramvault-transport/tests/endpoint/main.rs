@@ -341,18 +341,17 @@ fn raising_min_member_version_refuses_older_members_and_clients() {
     let now = network.get_time();
     network.get_node(1).get_endpoint().raise_min_member_version(now, 6);
     let old_key = network.get_node(old_member).key;
-    assert!(
-        !network.get_node(1).get_endpoint().has_session(old_key),
-        "a member of version 5 keeps its session"
-    );
     let expected = Refusal::UnsupportedVersion {
         offered,
         supported: VersionRange { min: 6, ..VersionRange::SUPPORTED },
     };
     network.wait_until(|network| {
+        assert!(
+            !network.get_node(1).get_endpoint().has_session(old_key),
+            "a member of version 5 has a session"
+        );
         network.get_node(old_member).get_endpoint().get_last_refusal(Slot(1)) == Some(&expected)
     });
-    assert!(!network.get_node(1).get_endpoint().has_session(old_key));
     let old_client = network.add_node(
         LocalNode::client(&network.keys.credential_key).with_versions(offered),
         None,

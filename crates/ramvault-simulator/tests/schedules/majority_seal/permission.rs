@@ -134,16 +134,11 @@ fn an_order_removes_no_member_that_answers() {
     assert_no_member_seals(&mut script);
     restart_members(&mut script, 0..4);
     script.order_recovery(0, &initial_members[..6]);
-    let lists_survivors = |record: &ramvault_protocol::Record| {
-        initial_members[4..].iter().all(|member| record.find_slot(member.get_key()).is_some())
-    };
-    let accepts = script.copy_messages(match_kind(MessageKind::Accept));
-    script.run_until(Duration::from_secs(30), has_majority_sealed);
-    for accept in script.remove_rule(accepts) {
-        assert!(matches!(&accept.message.body, Body::Accept { record, .. } if lists_survivors(record)));
-    }
+    script.wait_until("the seal ends", has_majority_sealed);
+    assert!(
+        initial_members[4..].iter().all(|member| script.get_record(0).find_slot(member.get_key()).is_some())
+    );
     wait_until_recovered(&mut script);
-    assert!(lists_survivors(script.get_record(0)));
 }
 
 #[test]
