@@ -222,3 +222,33 @@ fn a_successor_at_the_candidate_cap_does_not_exclude_a_standby() {
     let standby = script.start_candidate(0, 12, FIRST_RELEASE, PrefillKind::Standby);
     script.wait_until_role(standby, Role::Voter);
 }
+
+#[test]
+fn a_voter_that_has_accepted_a_ballot_without_its_prepare_accepts_no_lower_one() {
+    let mut script = Script::start();
+    let voter = script.initial_members[12];
+    let accepts = script.hold_messages(match_kind(MessageKind::Accept));
+    script.drop_messages(move |sent| match sent.get_kind() {
+        MessageKind::Prepare | MessageKind::Level => sent.to == voter,
+        kind => kind == MessageKind::Probe && sent.from == voter,
+    });
+    script.begin_attach(0);
+    script.run_for(SETTLING_TIME);
+    let get_ballot = |sent: &Envelope| match sent.message.body {
+        Body::Accept { ballot, .. } | Body::Accepted { ballot } => Some(ballot),
+        _ => None,
+    };
+    let mut requests = script.remove_rule(accepts);
+    requests.retain(|sent| sent.to == voter);
+    requests.sort_by_key(get_ballot);
+    let (higher, lower) = (requests.pop().unwrap(), requests.remove(0));
+    assert!(get_ballot(&lower) < get_ballot(&higher));
+
+    let answers =
+        script.hold_messages(move |sent| sent.from == voter && sent.get_kind() == MessageKind::Accepted);
+    let expected = [get_ballot(&higher)];
+    script.deliver(higher);
+    script.deliver(lower);
+    script.run_for(Duration::from_millis(1));
+    assert_eq!(Vec::from_iter(script.remove_rule(answers).iter().map(get_ballot)), expected);
+}
