@@ -6,4 +6,4 @@
 
 **Cause.** The missing step, `declare-dead` on each dead array, was in neither error nor in the guide.
 
-**Fix.** Both errors and the guide name it. The refusal stays, because a silent array's lines may return. No test covers the wording.
+**Fix.** Both errors and the guide name it. The refusal stays, because a silent array's lines may return. No test covers the wording. They now name [`--cache-dead`](salvage-needed-the-dead-machines.md) instead.

@@ -188,8 +188,8 @@ pub fn check_replaceable_volume(directory: &ClusterDirectory, key: ManifestVerif
     if let Some(home) = (volume.arrays.start..volume.arrays.end - 1).find(is_decodable) {
         bail!(
             "array {} of volume {actual} is intact, and may have writes that the backups lack. Save them with `export \
-             --salvage`, and then erase the volume with `down --force`. If the other arrays are only `unavailable` \
-             after reboots, run `declare-dead` on each first",
+             --salvage`, and then erase the volume with `down --force`. If most machines of the cache array are off \
+             or have rebooted, give the export --cache-dead",
             home - volume.arrays.start
         );
     }

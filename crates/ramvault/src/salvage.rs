@@ -15,11 +15,13 @@ pub struct SalvageVolume(Volume);
 
 impl SalvageVolume {
     /// Fences the signer. It fails with [`Error::Unavailable`] while the cache array neither answers nor is known to be
-    /// lost, because its lines may then return.
+    /// lost, because its lines may then return. `is_cache_dead` is the operator's declaration that they will not, for
+    /// machines that stay off.
     pub async fn attach(
         credential: &Credential,
         addresses: &Addresses,
         options: Options,
+        is_cache_dead: bool,
     ) -> Result<Self, Error> {
         let volumes = Volumes {
             source: None,
@@ -31,8 +33,12 @@ impl SalvageVolume {
         };
         let arrays = volumes.probe(Side::Target).await?;
         let mut surveys = arrays.iter().flatten();
+        let may_skip_cache = |error: &Error| match error {
+            Error::Unavailable { .. } => is_cache_dead,
+            error => matches!(error, Error::Lost { .. }),
+        };
         if let Err(error) = arrays.last().expect("the cache array is last")
-            && (!matches!(error, Error::Lost { .. }) || surveys.clone().next().is_none())
+            && (!may_skip_cache(error) || surveys.clone().next().is_none())
         {
             return Err(error.clone());
         }
@@ -51,6 +57,11 @@ impl SalvageVolume {
     /// See [`Volume::snapshot`].
     pub async fn snapshot(&self) -> Result<Snapshot, Error> {
         self.0.snapshot().await
+    }
+
+    /// See [`Volume::snapshot_partial`].
+    pub async fn snapshot_partial(&self) -> Result<Snapshot, Error> {
+        self.0.snapshot_partial().await
     }
 
     /// Ends the attachment, and waits for no array that lacks a quorum.

@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use indicatif::{HumanBytes, HumanCount};
 use ramvault::{Options, RetiredVolume, SalvageVolume, block_on};
 use ramvault_backup::{
     BackupOptions, Recipients, SectorCounts, export_backup, export_salvage, export_snapshot,
 };
+use ramvault_host::Cluster;
 
 use crate::arguments::{AttachArguments, close_command_volume};
 use crate::progress::create_logging_reporter;
@@ -39,6 +40,11 @@ pub struct Arguments {
     #[arg(long, conflicts_with_all = ["full", "retired"])]
     salvage: bool,
 
+    /// With --salvage: most machines of the cache array are off or have rebooted. If they are only cut off, the backup
+    /// lacks the newest values of the sectors in its lines
+    #[arg(long, requires = "salvage")]
+    cache_dead: bool,
+
     #[command(flatten)]
     attach: AttachArguments,
 }
@@ -68,13 +74,26 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         block_on(volume.close()).ok();
         result
     } else if arguments.salvage {
+        if arguments.cache_dead {
+            check_cache_lacks_majority(&cluster)?;
+        }
         arguments.attach.check_signer(&cluster)?;
-        let volume =
-            block_on(SalvageVolume::attach(&credential, &cluster.get_addresses(), create_bulk_options()));
+        let addresses = cluster.get_addresses();
+        let volume = block_on(SalvageVolume::attach(
+            &credential,
+            &addresses,
+            create_bulk_options(),
+            arguments.cache_dead,
+        ));
         let volume = volume
-            .context("cannot attach; --salvage needs a home, and a cache array that answers or is lost. If its machines have \
-                 rebooted, run `declare-dead` on it and on each such home first")?;
-        let snapshot = block_on(volume.snapshot()).map_err(Into::into);
+            .context("cannot attach; --salvage needs a home, and a cache array that answers or is lost. If most of its machines \
+                 are off or have rebooted, pass --cache-dead")?;
+        // A home may have had the same machines.
+        let snapshot = match arguments.cache_dead {
+            true => block_on(volume.snapshot_partial()),
+            false => block_on(volume.snapshot()),
+        };
+        let snapshot = snapshot.map_err(Into::into);
         let key = credential.get_manifest_key();
         let result = snapshot.and_then(|snapshot| export_salvage(snapshot, &key, &options, report_count));
         block_on(volume.close()).ok();
@@ -91,6 +110,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (manifest, path) = (&backup.manifest, backup.path.display());
     let (counts, size) = (format_sector_counts(&manifest.counts), HumanBytes(manifest.get_bytes()));
     println!("exported version {} to {path}: {counts}; {size}", manifest.version);
+    let missing_count = manifest.counts.missing_count;
+    ensure!(
+        !arguments.cache_dead || missing_count == 0,
+        "the backup is published, but lacks {missing_count} sectors whose homes did not answer. Erase the volume only \
+         if those homes are gone, and otherwise export again"
+    );
+    Ok(())
+}
+
+/// A majority can recover the lines.
+fn check_cache_lacks_majority(cluster: &Cluster) -> anyhow::Result<()> {
+    let status = cluster.get_volume_status()?;
+    let cache = status.arrays.last().context("the volume has no array")?;
+    let (voter_count, slot_count) = (cache.count_voters(), cache.members.len());
+    ensure!(
+        2 * voter_count <= slot_count,
+        "--cache-dead is refused, because {voter_count} of the cache array's {slot_count} members vote; see `ramvault recover`"
+    );
     Ok(())
 }
 

@@ -58,3 +58,33 @@ fn a_salvage_skips_no_cache_array_that_is_only_silent() {
     assert_refusal(output, "a cache array that answers or is lost");
     assert_eq!(store.list_backups().len(), 0);
 }
+
+/// Paused members stand in for machines that stay off: no enclave reports their loss.
+#[test]
+fn a_salvage_skips_a_silent_cache_array_that_is_declared_dead_and_lacks_a_majority() {
+    let source = TestCluster::start_with(&["--arrays=2", "--sectors=200", LITERAL]);
+    let store = BackupStore::create();
+    write_sectors(&source, 0..SECTOR_COUNT, 1);
+    let (recipient, output) = (store.get_path("identity.pub"), store.get_path("backups"));
+    let arguments =
+        ["export", "--salvage", "--cache-dead", "--force", "--recipient", &recipient, "--output", &output];
+    assert_refusal(source.run(&arguments), "--cache-dead is refused");
+    let pids =
+        [0, CACHE_ARRAY].map(|array| [0, 1, 2, 3, 4, 5, 6].map(|slot| source.get_pid(array, slot))).concat();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    source.wait_for_status(|status| status.arrays[CACHE_ARRAY].count_voters() <= 6);
+    let output = source.run(&arguments);
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::KILL));
+    assert_refusal(output, "published, but lacks 100 sectors");
+    source.wait_for_status(|status| status.arrays[CACHE_ARRAY].state == ArrayState::Lost);
+
+    let target = TestCluster::start_with(&["--sectors=200", "--restore-from", get_directory(&source)]);
+    let arguments = ["--dir", get_directory(&source), "--to", get_directory(&target), "--yes"];
+    assert_eq!(store.restore(&arguments)["unverified_count"], SECTOR_COUNT / 2);
+    let volume = target.attach();
+    let (intact, lost): (Vec<_>, Vec<_>) = (0..SECTOR_COUNT)
+        .partition(|&sector| volume.read(sector).wait() == Err(Error::Unverified { sector }));
+    assert_eq!(block_on(volume.accept_sectors(intact.clone())), Ok(SECTOR_COUNT / 2));
+    intact.into_iter().for_each(|sector| assert_sectors(&volume, sector..sector + 1, 1));
+    assert!(lost.into_iter().all(|sector| matches!(volume.read(sector).wait(), Err(Error::Corrupt { .. }))));
+}
