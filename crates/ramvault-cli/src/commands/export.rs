@@ -109,13 +109,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let backup = result.context("the export failed, and left no backup")?;
     let (manifest, path) = (&backup.manifest, backup.path.display());
     let (counts, size) = (format_sector_counts(&manifest.counts), HumanBytes(manifest.get_bytes()));
-    println!("exported version {} to {path}: {counts}; {size}", manifest.version);
     let missing_count = manifest.counts.missing_count;
     ensure!(
         !arguments.cache_dead || missing_count == 0,
-        "the backup is published, but lacks {missing_count} sectors whose homes did not answer. Erase the volume only \
+        "{path} is published, but lacks {missing_count} sectors whose homes did not answer. Erase the volume only \
          if those homes are gone, and otherwise export again"
     );
+    println!("exported version {} to {path}: {counts}; {size}", manifest.version);
     Ok(())
 }
 

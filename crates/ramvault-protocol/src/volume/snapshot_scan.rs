@@ -184,8 +184,12 @@ impl<C> VolumeState<C> {
 
     /// Without the cache array no write is acknowledged either, so a partial scan gains nothing by skipping then.
     fn can_skip_home(&self, index: usize, home: usize) -> bool {
+        // A salvage has already waited for the home in its survey, and its scan would time out before the attach does.
+        let state = &self.arrays[home];
+        let is_omitted =
+            self.attach.labels.is_salvage && !state.is_attached && state.unavailability.is_some();
         self.snapshots.open[index].is_partial
-            && self.needs_recovery(home)
+            && (self.needs_recovery(home) || is_omitted)
             && self.can_answer(self.layout.cache_array())
     }
 
