@@ -235,9 +235,7 @@ impl<C> VolumeState<C> {
                 }
                 state.open_operation_count += weight;
             }
-            let (step, sector, location) =
-                (&self.scheduler[id].step, self.sectors[entry].sector, self.sectors[entry].location);
-            if self.is_line_read(step, entry) || self.is_last_copy_read(step, sector, location) {
+            if !self.needs_home(&self.scheduler[id].step, entry) {
                 continue;
             }
             self.wait_for_recovery(home, id);
@@ -279,6 +277,11 @@ impl<C> VolumeState<C> {
             }
         }
         Ok(locations)
+    }
+
+    pub(super) fn needs_home(&self, step: &Step, key: EntryKey) -> bool {
+        let entry = &self.sectors[key];
+        !self.is_line_read(step, key) && !self.is_last_copy_read(step, entry.sector, entry.location)
     }
 
     /// A line is its sector's value whatever the home holds, so reading it needs no home. A write is acknowledged

@@ -126,10 +126,17 @@ impl<C> VolumeState<C> {
         let lock_owners = operation.targets.iter().filter_map(|target| self.sectors[target.entry].lock_owner);
         let owner_homes = lock_owners
             .filter(|_| operation.has_locks)
-            .flat_map(|owner| self.scheduler[owner].homes.iter().copied());
+            .flat_map(|owner| self.scheduler[owner].homes.iter().copied())
+            // The loss of another home says nothing about these sectors.
+            .filter(|&home| !self.is_permanently_unavailable(home));
+        let step = match &operation.step {
+            Step::Complete(Ok(Outcome::Read(_))) => &Step::Read,
+            step => step,
+        };
         let homes = operation
             .targets
             .iter()
+            .filter(|target| self.needs_home(step, target.entry))
             .map(|target| self.sectors[target.entry].location.home)
             .chain(owner_homes);
         let cache = self.layout.cache_array();

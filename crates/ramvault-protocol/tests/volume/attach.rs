@@ -147,6 +147,30 @@ fn a_write_that_the_cache_array_acknowledged_is_readable_although_its_home_is_lo
 }
 
 #[test]
+fn the_timeout_of_a_read_that_needs_no_home_is_no_loss() {
+    for write_routing in [WriteRouting::AlwaysCache, WriteRouting::AlwaysDirect] {
+        let mut simulation = create_simulation(write_routing);
+        let (signer, sector) = (simulation.attach_signer(), simulation.find_sectors(1)[0]);
+        let write = simulation.write(signer, sector);
+        let arrays: &[usize] =
+            if write_routing == WriteRouting::AlwaysCache { &[CACHE] } else { &[1, CACHE] };
+        simulation.run_arrays(signer, arrays);
+        simulation.get_written_version(write);
+        simulation.deliver_event(signer, 1, create_loss_event());
+        let read = simulation.read(signer, sector);
+        simulation.advance_time(signer, 2 * VolumeConfig::default().operation_timeout);
+        let result = simulation.get_result(read);
+        assert!(
+            matches!(result, Some(Err(VolumeError::Unavailable(cause))) if !cause.is_lost()),
+            "{write_routing:?}: {result:?}"
+        );
+        let read = simulation.read(signer, sector);
+        simulation.run_arrays(signer, &[CACHE]);
+        assert!(matches!(simulation.get_result(read), Some(Ok(Outcome::Read(_)))));
+    }
+}
+
+#[test]
 fn a_lost_home_cannot_pin_every_line_of_64() {
     let mut simulation = Simulation::new(1024, 2, 64, VolumeConfig::default());
     let signer = simulation.attach_signer();
