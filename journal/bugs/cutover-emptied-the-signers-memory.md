@@ -17,6 +17,6 @@
 
 A target keeps the whole volume if its source did, even if it did not fit beside it. The watch for a shortage applies as before.
 
-**Cost.** No body is copied. Both indexes exist until the last step, at 32 bytes per sector.
+**Cost.** No body is copied. Both indexes exist until the last step, at 32 bytes per sector. One cutover of 100,000 sectors at 2,000 updates/s took 44 ms, in a development build on 4 shared CPUs. It was not measured at full size.
 
 **Tests.** `a_fourth_loss_of_the_target_after_the_cutover_loses_no_sector`, and the model's `migrated_values`.

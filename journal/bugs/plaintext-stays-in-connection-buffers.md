@@ -2,7 +2,9 @@
 
 Known from the manual. **Open.** `serve` wipes every block that it frees, so a key is gone once the connections that carried it have closed. Until then, copies remain in buffers that are reused: the HTTP/2 library's read and write buffer of each connection, and the two of each `Execute` stream.
 
-The options below were judged from the libraries' source, and none was built.
+One fix was built, and failed. The connection's wrapper zeroed the unused part of the read buffer before each read, which is the only part that it may write. A sector with 128 copies of a key was written, read and erased. The server then had 133 copies in both runs, against 133 and 134 without the change. Eight further writes of zeros removed none, so they are not in a read buffer that later requests overwrite. The wrapper gets the write buffer only as an immutable slice.
+
+The options below were judged from the libraries' source.
 
 | option | why not |
 |---|---|

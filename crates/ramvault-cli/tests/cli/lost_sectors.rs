@@ -34,9 +34,7 @@ fn start_filled_cluster() -> (TestCluster, Vec<Version>) {
     let versions = write_own_indexes(&volume, HOME_SECTORS);
     volume.wait_erased(HOME_SECTORS.start, versions[0]).wait().unwrap();
     block_on(volume.close()).unwrap();
-    cluster.wait_for_status(|status| {
-        status.iter_members().all(|member| member.report.stable == member.report.last)
-    });
+    cluster.wait_until_spares_are_freed();
     (cluster, versions)
 }
 

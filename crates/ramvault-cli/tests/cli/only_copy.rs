@@ -91,17 +91,11 @@ fn get_socket_path(cluster: &TestCluster) -> PathBuf {
     cluster.directory().join("server.sock")
 }
 
-fn wait_until_spares_are_freed(cluster: &TestCluster) {
-    cluster.wait_for_status(|status| {
-        status.iter_members().all(|member| member.report.stable == member.report.last)
-    });
-}
-
 /// Returns a signer that has written every sector to the home, and has it in memory.
 fn fill_home(cluster: &TestCluster) -> Volume {
     let volume = cluster.attach_for_direct_writes();
     (0..SECTOR_COUNT).for_each(|sector| _ = volume.write(sector, &[sector as u8]).wait().unwrap());
-    wait_until_spares_are_freed(cluster);
+    cluster.wait_until_spares_are_freed();
     volume
 }
 
@@ -152,6 +146,7 @@ fn start_loaded_serve(cluster: &TestCluster) -> (Server, SocketAddr) {
     let server = Server::spawn(&mut command);
     server.wait_for_line("Serving");
     wait_for_metric(address, "ramvault_client_unloaded_sectors 0");
+    cluster.wait_until_spares_are_freed();
     (server, address)
 }
 

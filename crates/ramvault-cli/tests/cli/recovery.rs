@@ -37,9 +37,8 @@ fn fill_volume(cluster: &TestCluster) {
     let volume = cluster.attach();
     write_sectors(&volume, CACHED_SECTORS);
     block_on(volume.close()).unwrap();
-    cluster.wait_for_status(|status| {
-        status.is_healthy() && status.iter_members().all(|member| member.report.stable == member.report.last)
-    });
+    cluster.wait_until_healthy();
+    cluster.wait_until_spares_are_freed();
 }
 
 fn start_local_cluster() -> TestCluster {

@@ -19,9 +19,7 @@ fn sectors_that_were_migrated_as_lost_are_restored_from_the_sources_backups() {
     write_sectors(&source, 0..SECTOR_COUNT, 1);
     assert_success(store.run_export(&source));
     write_sectors(&source, 0..1, 2);
-    source.wait_for_status(|status| {
-        status.iter_members().all(|member| member.report.stable == member.report.last)
-    });
+    source.wait_until_spares_are_freed();
     source.kill_members(&Vec::from_iter((0..5).map(|slot| (0, slot))));
     source.wait_for_status(|status| status.arrays[0].state == ArrayState::Recoverable);
     assert_success(source.run(&["recover", "--all", "--yes"]));

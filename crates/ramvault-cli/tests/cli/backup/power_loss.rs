@@ -44,9 +44,7 @@ fn after_five_of_thirteen_machines_every_sector_is_current_or_refuses_by_name() 
     let volume = cluster.attach();
     volume.write(3, &create_body(3, 1)).wait().unwrap();
     block_on(volume.close()).unwrap();
-    cluster.wait_for_status(|status| {
-        status.iter_members().all(|member| member.report.stable == member.report.last)
-    });
+    cluster.wait_until_spares_are_freed();
     reboot_hosts(&mut hosts[4..9]);
     assert_success(cluster.run(&["recover", "--all", "--yes"]));
     cluster.wait_until_healthy();

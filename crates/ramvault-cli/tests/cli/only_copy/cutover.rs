@@ -86,7 +86,7 @@ fn a_fourth_loss_of_the_target_after_the_cutover_loses_no_sector() {
         });
         migrate_with_interruption(&volume, &target, MigrationStep::Copy, &AtomicBool::new(false), || ())
             .unwrap();
-        wait_until_spares_are_freed(&target);
+        target.wait_until_spares_are_freed();
         crash_home(&target);
         recover_home(&target);
         block_on(volume.close()).unwrap();

@@ -108,7 +108,7 @@ fn the_offer_reaches_members_that_have_all_moved_since_the_attach() {
     let (mut server, address) = start_loaded_serve(&cluster);
     move_hosts(&old_hosts, &new_hosts);
     cluster.wait_for_status(|status| status.iter_members().all(|member| member.report.is_signer_connected));
-    wait_until_spares_are_freed(&cluster);
+    cluster.wait_until_spares_are_freed();
     let successor = fence_after_recovery(&cluster, &server);
     wait_for_metric(address, "ramvault_client_fenced 1");
     block_on(successor.close()).unwrap();

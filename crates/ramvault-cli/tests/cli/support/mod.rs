@@ -197,6 +197,17 @@ impl TestCluster {
         self.wait_for_status(|status| status.iter_members().all(|member| member.has_answered()))
     }
 
+    /// A member whose answer is late has a report of zeros, which proves nothing.
+    #[track_caller]
+    pub fn wait_until_spares_are_freed(&self) {
+        self.wait_for_status(|status| {
+            status.iter_members().all(|member| {
+                let report = &member.report;
+                member.has_answered() && report.stable == report.last && report.spare_count == 0
+            })
+        });
+    }
+
     /// Counts the cache array too, which is last.
     pub fn get_array_count(&self) -> usize {
         self.cluster.get_layout().arrays.len()
