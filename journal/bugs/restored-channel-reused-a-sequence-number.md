@@ -39,3 +39,11 @@ The payer could give a refused transfer the payee's next number. But a backup ca
 A request whose number skips within an epoch is refused until the payer restarts, and stays pending. No rule of the payee can settle it. Take two histories: the payer starts the transfer after the restore, or the payee had credited it just before the loss, to a wallet on a home that survived. The restored channel and the request are the same in both, and the first needs a credit that the second must not get.
 
 `a_running_payer_reaches_a_restored_payee` is expected to fail.
+
+## Still open: a second restore of one backup
+
+A model tester found that both restored volumes start at the same epoch. The second one's new transfers then repeat or undercut the numbers of the first, and stay pending. None is confirmed without its credit.
+
+A restore has only the backup, so it cannot know the epochs of an earlier one, and the host owns the clock. A number from the volume's id would be unique, but the payee needs an order to refuse a replay. The payee could instead name its number in a refusal, and the payer renumber only a transfer that its current volume has started. That needs a new message and a volume id per slot, and was not built.
+
+`a_new_transfer_is_credited_after_a_second_restore_of_one_backup` is expected to fail.

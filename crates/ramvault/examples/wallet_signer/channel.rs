@@ -4,7 +4,7 @@
 //! A slot carries one transfer at a time, and is reused only after step 3. So the payee's end needs to
 //! remember only the last decision of each slot, and any lower sequence number is a replay.
 //!
-//! The high half of a sequence number is the payer's epoch. A restore raises the epoch, so no number is used twice.
+//! The high half of a sequence number is the payer's epoch. A restore raises it above those that followed the backup.
 
 use anyhow::{Context, bail, ensure};
 use ramvault::VolumeId;

@@ -303,3 +303,17 @@ fn a_transfer_that_a_restore_has_removed_from_only_its_channel_or_its_wallet_is_
     let reply = create_channel(1).handle_message(None, &request).unwrap().unwrap();
     assert!(channel.handle_message(Some(&mut Wallet::generate(1).unwrap()), &reply).is_err());
 }
+
+/// Open bug: two restores of one backup start at the same epoch.
+#[test]
+#[should_panic(expected = "the transfer stays pending")]
+fn a_new_transfer_is_credited_after_a_second_restore_of_one_backup() {
+    let (mut payee_channel, mut payee) = (create_channel(1), Wallet::generate(0).unwrap());
+    let [first_result, second_result] = [1, 20].map(|amount| {
+        let mut payer = Wallet::generate(1_000).unwrap();
+        let request = create_channel(0).start_transfer(&mut payer, &create_transfer(amount), 3, 65_537);
+        payee_channel.handle_message(Some(&mut payee), &request.unwrap())
+    });
+    first_result.unwrap();
+    assert!(second_result.is_ok(), "the transfer stays pending");
+}
