@@ -8,6 +8,8 @@
 
 **Fix.** Both exits refuse new requests, wait for the open one, and write the last backup.
 
+The first fix still cancelled the backup after an error. A second model tester sent SIGTERM to the process group, so that the last answer met a closed pipe, and 20 acknowledged payments were in no backup. The backup now follows every error.
+
 **Cost.** With backups, the close can begin up to 20 s later.
 
-**Test.** `a_stop_signal_writes_a_last_backup`.
+**Test.** `a_stop_signal_writes_a_last_backup` and `the_death_of_the_caller_writes_a_last_backup`.

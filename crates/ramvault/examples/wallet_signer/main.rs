@@ -139,10 +139,8 @@ fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
 fn serve_requests(settings: &Settings, mut signer: Option<AttachedSigner>) -> anyhow::Result<()> {
     let result = answer_requests(settings, &mut signer);
     let Some(AttachedSigner { signer, backups }) = signer else { return result };
-    let backup_result =
-        backups.as_ref().filter(|_| result.is_ok()).map_or(Ok(()), shutdown::write_last_backup);
-    // Cancels the loop after an error.
-    drop(backups.map(|backups| backups.lock().map(|mut backups| backups.take()).ok()));
+    // A stop signal may have ended the caller first, which fails the last answer.
+    let backup_result = backups.as_ref().map_or(Ok(()), shutdown::write_last_backup);
     // Also after an error. After a close, `ramvault down` can rule out that this signer is only cut off.
     shutdown::close_volume(&signer.volume)?;
     result.and(backup_result)

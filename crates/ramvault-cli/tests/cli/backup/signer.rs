@@ -1,5 +1,6 @@
 //! The example signer's backups.
 
+use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use ramvault::Version;
@@ -78,6 +79,20 @@ fn a_stop_signal_writes_a_last_backup() {
     signer.call_until_final(&json!({"create": {"wallet": 2, "balance": 100}}));
     signer.send_signal(Signal::TERM);
     signer.wait_for_exit();
+    assert_eq!(store.restore(&["--dry-run", "--dir", get_directory(&cluster)])["written_count"], 2);
+}
+
+#[test]
+fn the_death_of_the_caller_writes_a_last_backup() {
+    let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
+    let mut child = create_signer_command(&cluster).args(store.list_hourly_arguments()).spawn().unwrap();
+    let mut input = child.stdin.take().unwrap();
+    writeln!(input, "{}", json!({"create": {"wallet": 1, "balance": 100}})).unwrap();
+    wait_until("the first backup is published", || !store.list_backups().is_empty());
+    BufReader::new(child.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+    // Its answer meets a closed pipe.
+    writeln!(input, "{}", json!({"create": {"wallet": 2, "balance": 100}})).unwrap();
+    assert!(!child.wait().unwrap().success());
     assert_eq!(store.restore(&["--dry-run", "--dir", get_directory(&cluster)])["written_count"], 2);
 }
 
