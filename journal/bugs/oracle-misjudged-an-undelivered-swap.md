@@ -18,4 +18,6 @@ The replaced member of a 4+2 array was still refilling. The oracle counted the s
 
 **Fix.** Until the candidate has the record, its slot is up only if the replaced member votes, or has retired after spreading the record.
 
-Test: `a_refilling_slot_stays_down_until_its_standby_has_the_record_of_the_swap`.
+A replaced member that is itself a promised candidate counts as voting. The first version of the fix missed that, so a second swap took the slot down without a fault (seed 27090085399 on b377cf08).
+
+Tests: `a_refilling_slot_stays_down_until_its_standby_has_the_record_of_the_swap`, `the_swap_of_a_standby_that_lacks_its_own_record_takes_no_slot_down`.

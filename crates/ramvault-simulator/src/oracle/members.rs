@@ -473,7 +473,11 @@ impl ArrayOracle {
             let incumbent =
                 candidate.status.record.slots[candidate.slot.index()].member.map(|member| member.key);
             let mut views = self.views.iter().filter(|view| Some(view.key) == incumbent);
-            views.any(|view| (view.is_alive && view.is_voter()) || view.status.role == Role::Retired)
+            // The incumbent can itself be a candidate that has yet to get the record of its swap.
+            let can_vote = |view: &MemberView| {
+                view.is_voter() || view.get_prefill_stage() == Some(PrefillStage::Promised)
+            };
+            views.any(|view| (view.is_alive && can_vote(view)) || view.status.role == Role::Retired)
         };
         let is_up = |view: &&MemberView| {
             view.status.role == Role::Voter

@@ -694,3 +694,22 @@ fn a_refilling_slot_stays_down_until_its_standby_has_the_record_of_the_swap() {
     cluster.wait_until("the standby votes", |cluster| cluster.get_status(standby).role == Role::Voter);
     assert!(cluster.get_down_slots(0).is_empty());
 }
+
+/// The schedule of seed 27090085399 on b377cf08. The adversary injects nothing at the second swap.
+#[test]
+fn the_swap_of_a_standby_that_lacks_its_own_record_takes_no_slot_down() {
+    let mut cluster = Cluster::new(ClusterConfig::new(4, 2));
+    cluster.isolate(&cluster.get_members(0)[..1]);
+    for _ in 0..2 {
+        let segment = cluster.get_record(0).segment;
+        let standby = cluster.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Standby);
+        cluster.drop_messages(move |sent| {
+            sent.to == standby
+                && matches!(&sent.message.body, Body::Record(record) if record.segment > segment)
+        });
+        cluster.wait_until("the swap is decided", |cluster| cluster.get_record(0).segment > segment);
+        assert_eq!(cluster.get_record(0).find_slot(standby.get_key()), Some(Slot(0)));
+        assert!(cluster.get_down_slots(0).is_empty(), "the oracle counts a swap as a fault");
+        cluster.isolate(&[standby]);
+    }
+}
