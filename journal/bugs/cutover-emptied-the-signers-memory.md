@@ -17,6 +17,8 @@
 
 A target keeps the whole volume if its source did, even if it did not fit beside it. The watch for a shortage applies as before.
 
+The first version still wiped the values of a lost home at the retirement, and a model tester lost 39,800 of 40,000 sectors that way. They now wait for the hand-over too, and hold no close back. A write that never committed is not passed on.
+
 **Cost.** No body is copied. Both indexes exist until the last step, at 32 bytes per sector. One cutover of 100,000 sectors at 2,000 updates/s took 44 ms, in a development build on 4 shared CPUs. It was not measured at full size.
 
 **Tests.** `a_fourth_loss_of_the_target_after_the_cutover_loses_no_sector`, and the model's `migrated_values`.

@@ -4,7 +4,7 @@
 //! It rewrites a home that it still owns after a majority seal. That is as safe as a signer whose notice of its
 //! successor is late: the successor uses no sector of a home before it has fenced that home.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use super::array::ArrayWrites;
@@ -27,6 +27,8 @@ enum Phase {
     Restoring { next_index: u32 },
     /// The successor has attached before the restore ended, so only the version proof can take the values.
     AwaitingOffer,
+    /// The array is lost, and its values only wait for the target of a cutover. They hold no close back.
+    AwaitingHandOver,
 }
 
 struct KeptArray {
@@ -45,6 +47,8 @@ struct KeptArray {
 
 pub(super) struct FencedValues {
     pub sectors: SectorTable,
+    /// The sectors whose value in `sectors` had not committed.
+    pub uncommitted_sectors: BTreeSet<u32>,
     cache_array: usize,
     /// Not empty.
     kept_arrays: BTreeMap<usize, KeptArray>,
@@ -59,7 +63,11 @@ impl FencedValues {
             let line_count = if is_cache_kept { 0 } else { kept.line_count };
             (self.sectors.get_body_count(array) + kept.discarded_body_count + line_count) as u64
         };
-        self.kept_arrays.iter().map(count_bodies).sum()
+        self.kept_arrays
+            .iter()
+            .filter(|(_, kept)| kept.phase != Phase::AwaitingHandOver)
+            .map(count_bodies)
+            .sum()
     }
 
     pub fn has_pending_wipe(&self) -> bool {
@@ -83,11 +91,14 @@ impl<C> VolumeState<C> {
             line_counts[entry.location.home] += 1;
         }
         for (array, line_count) in line_counts.into_iter().enumerate() {
-            if self.has_restorable_bodies(array) || (line_count > 0 && self.is_restorable(array)) {
+            let is_restorable = self.is_restorable(array);
+            if self.count_bodies(array) + line_count > 0 && (is_restorable || self.is_frozen()) {
                 // Members also report a successor only in answer to a request.
                 let token = self.arrays[array].confirmations.issue_token();
-                self.commands.push_back((array, ArrayCommand::Confirm { token }));
-                let phase = if self.is_restoring(array) {
+                self.commands.extend(is_restorable.then_some((array, ArrayCommand::Confirm { token })));
+                let phase = if !is_restorable {
+                    Phase::AwaitingHandOver
+                } else if self.is_restoring(array) {
                     Phase::Restoring { next_index: 0 }
                 } else {
                     Phase::Confirming { token }
@@ -119,9 +130,16 @@ impl<C> VolumeState<C> {
         }
         let unkept_arrays =
             Vec::from_iter((0..self.arrays.len()).filter(|array| !kept_arrays.contains_key(array)));
+        let uncommitted = self.sectors.iter().filter(|(_, entry)| !self.is_committed(entry.last_write));
+        let uncommitted_sectors = uncommitted.map(|(_, entry)| entry.sector).collect();
         let sectors = mem::replace(&mut self.sectors, SectorTable::create_empty());
-        self.fenced_values =
-            Some(Box::new(FencedValues { sectors, cache_array, kept_arrays, wipe_cursors: Vec::new() }));
+        self.fenced_values = Some(Box::new(FencedValues {
+            sectors,
+            uncommitted_sectors,
+            cache_array,
+            kept_arrays,
+            wipe_cursors: Vec::new(),
+        }));
         unkept_arrays.into_iter().for_each(|array| self.start_fenced_wipe(array));
         (0..self.layout.home_count()).for_each(|home| self.continue_fenced_restore(home));
     }
@@ -132,6 +150,7 @@ impl<C> VolumeState<C> {
         let Some(values) = &mut self.fenced_values else { return };
         let Some(kept) = values.kept_arrays.get_mut(&array) else { return };
         match (event, kept.phase) {
+            (_, Phase::AwaitingHandOver) => {}
             // Before the target is active, one loss can still take both volumes.
             (ArrayEvent::Confirmed { .. } | ArrayEvent::Probed(_), _) if is_in_cutover => {}
             (ArrayEvent::MajoritySealed { .. }, Phase::Probing | Phase::AwaitingOffer) => {
@@ -154,7 +173,14 @@ impl<C> VolumeState<C> {
             (ArrayEvent::Acknowledged { token }, _) => kept.has_open_writes &= token < kept.last_write_token,
             (ArrayEvent::Availability(Err(cause)), _) if cause.is_lost() => {
                 let arrays = if array == self.layout.cache_array() { 0..=array } else { array..=array };
-                arrays.for_each(|array| self.release_fenced_array(array));
+                if is_in_cutover {
+                    values
+                        .kept_arrays
+                        .range_mut(arrays)
+                        .for_each(|(_, kept)| kept.phase = Phase::AwaitingHandOver);
+                } else {
+                    arrays.for_each(|array| self.release_fenced_array(array));
+                }
             }
             (ArrayEvent::Availability(availability), _) => kept.is_available = availability.is_ok(),
             (ArrayEvent::OwnerQuery { slot, query }, phase) => {
@@ -236,8 +262,9 @@ impl<C> VolumeState<C> {
         copies
     }
 
-    /// Asks each kept array for a quorum again, because a cutover has ignored its answer.
+    /// Asks each kept array for a quorum again, because a cutover has ignored its answer. Releases the lost ones.
     pub(super) fn repeat_fenced_checks(&mut self) {
+        let mut lost_arrays = Vec::new();
         for (&array, kept) in self.fenced_values.iter_mut().flat_map(|values| &mut values.kept_arrays) {
             match &mut kept.phase {
                 Phase::Confirming { token } => {
@@ -246,8 +273,10 @@ impl<C> VolumeState<C> {
                 }
                 Phase::Probing => self.commands.push_back((array, ArrayCommand::Probe)),
                 Phase::Restoring { .. } | Phase::AwaitingOffer => {}
+                Phase::AwaitingHandOver => lost_arrays.push(array),
             }
         }
+        lost_arrays.into_iter().for_each(|array| self.release_fenced_array(array));
     }
 
     pub(super) fn release_fenced_array(&mut self, array: usize) {

@@ -17,8 +17,6 @@ pub struct MigratedValues {
     entry_values: Vec<(u32, SectorValue)>,
     /// Set if the source kept the whole volume in memory.
     resident_values: Option<ResidentValues>,
-    /// By home of the source. The resident value of a lost home may be a write that never committed.
-    is_home_kept: Vec<bool>,
     next_sector: u64,
 }
 
@@ -29,7 +27,7 @@ impl MigratedValues {
 
     pub(super) fn take_value(&mut self, sector: u64) -> Option<SectorValue> {
         let location = self.layout.locate_sector(sector)?;
-        self.resident_values.as_mut()?.take_value(location).filter(|_| self.is_home_kept[location.home])
+        self.resident_values.as_mut()?.take_value(location)
     }
 }
 
@@ -37,14 +35,14 @@ impl<C> VolumeState<C> {
     /// Call once the target of an online migration is active, and pass the result to its `adopt_migrated_values`.
     pub fn take_migrated_values(&mut self) -> Option<Box<MigratedValues>> {
         let migrated = self.fenced_values.as_deref_mut().map(|values| {
-            let is_home_kept = Vec::from_iter((0..self.layout.home_count()).map(|home| values.is_kept(home)));
+            // The copy has given up a sector whose write a lost home never committed. Such a write pins its entry.
             let entries = values.sectors.iter().map(|(_, entry)| entry);
             let entry_values = entries
-                .filter(|entry| entry.line.is_some() || is_home_kept[entry.location.home])
+                .filter(|entry| !values.uncommitted_sectors.contains(&entry.sector))
                 .filter_map(|entry| Some((entry.sector, entry.value.clone()?)))
                 .collect();
             let (layout, resident_values) = (self.layout.clone(), values.sectors.take_resident_values());
-            Box::new(MigratedValues { layout, entry_values, resident_values, is_home_kept, next_sector: 0 })
+            Box::new(MigratedValues { layout, entry_values, resident_values, next_sector: 0 })
         });
         (0..self.arrays.len()).for_each(|array| self.release_fenced_array(array));
         migrated

@@ -34,7 +34,7 @@ pub(super) struct EvictedEntries {
 
 impl<C> VolumeState<C> {
     /// The sectors of `array` whose body is in memory, also beneath an open discard.
-    fn count_bodies(&self, array: usize) -> usize {
+    pub(super) fn count_bodies(&self, array: usize) -> usize {
         self.sectors.get_body_count(array) + self.arrays[array].open_discard_tokens.len()
     }
 

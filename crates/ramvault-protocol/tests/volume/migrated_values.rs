@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use ramvault_protocol::ArrayEvent;
 use ramvault_protocol::volume::{
     ExportCommand, MigratedValues, Operation, Outcome, SectorValue, VolumeConfig, VolumeError, WriteRouting,
 };
+use ramvault_protocol::{ArrayEvent, Slot, Unavailability};
 
+use crate::model::UNAVAILABILITY;
 use crate::simulation::{CACHE, SECOND, Simulation};
 
 /// The adoption of a kept volume takes three steps.
@@ -25,13 +26,27 @@ fn start_source(keep_volume_in_memory: bool) -> (Simulation, usize) {
     (simulation, source)
 }
 
+fn run_export_command(simulation: &mut Simulation, signer: usize, command: ExportCommand) {
+    simulation.signers[signer].state.submit(simulation.now, Operation::Export(command), usize::MAX);
+    simulation.signers[signer].state.poll_completion().unwrap();
+}
+
+/// The model has no retirement, which fails the volume as a fencing does. A repeat has no effect.
+fn end_frozen_source(simulation: &mut Simulation, source: usize) {
+    for command in [ExportCommand::Start, ExportCommand::Pause { timeout: SECOND }, ExportCommand::Freeze] {
+        run_export_command(simulation, source, command);
+    }
+    simulation.deliver_event(source, CACHE, ArrayEvent::Fenced { epoch: 2 });
+}
+
+fn report_lost_home(simulation: &mut Simulation, signer: usize) {
+    let lost = Unavailability { lost_slots: (0..7).map(Slot).collect(), ..*UNAVAILABILITY };
+    simulation.deliver_event(signer, 0, ArrayEvent::Availability(Err(lost)));
+}
+
 /// Returns a second signer of the same arrays, which stand in for a verified copy. It has loaded nothing.
 fn start_target(simulation: &mut Simulation, source: usize) -> (usize, Box<MigratedValues>) {
-    use ExportCommand::{End, Freeze, Pause, Start};
-    for command in [Start, Pause { timeout: SECOND }, Freeze, End] {
-        simulation.signers[source].state.submit(simulation.now, Operation::Export(command), usize::MAX);
-        simulation.signers[source].state.poll_completion().unwrap();
-    }
+    end_frozen_source(simulation, source);
     let values = simulation.signers[source].state.take_migrated_values().unwrap();
     simulation.signers[source].has_crashed = true;
     simulation.config.keep_volume_in_memory = false;
@@ -108,4 +123,38 @@ fn wait_erased_wipes_a_value_that_is_yet_to_be_adopted() {
     let reference_count = Arc::strong_count(body);
     simulation.advance_time(target, SECOND);
     assert_eq!(Arc::strong_count(body), reference_count, "the signer has kept the erased body");
+}
+
+#[test]
+fn the_committed_values_of_a_lost_home_reach_the_target() {
+    for (keep_volume_in_memory, is_lost_in_cutover) in [(false, false), (true, false), (true, true)] {
+        let (mut simulation, source) = start_source(keep_volume_in_memory);
+        let uncommitted_sector = simulation.find_sectors(0)[0];
+        simulation.write(source, uncommitted_sector);
+        simulation.run_arrays(source, &[CACHE]);
+        simulation.advance_time(source, 60 * SECOND);
+        if is_lost_in_cutover {
+            end_frozen_source(&mut simulation, source);
+        }
+        report_lost_home(&mut simulation, source);
+        end_frozen_source(&mut simulation, source);
+        simulation.advance_time(source, SECOND);
+        let (target, values) = start_target(&mut simulation, source);
+        simulation.signers[target].state.adopt_migrated_values(values);
+        simulation.advance_time(target, SECOND);
+        assert_eq!(simulation.signers[target].state.get_resident_count() as u64, CAPACITY - 1);
+    }
+}
+
+#[test]
+fn a_failed_cutover_wipes_the_values_of_a_lost_home() {
+    let (mut simulation, source) = start_source(true);
+    report_lost_home(&mut simulation, source);
+    end_frozen_source(&mut simulation, source);
+    assert_eq!(simulation.signers[source].state.get_only_copy_count(), CAPACITY / 2);
+    run_export_command(&mut simulation, source, ExportCommand::End);
+    simulation.drain_outputs(source);
+    simulation.run_arrays(source, &[1]);
+    simulation.advance_time(source, SECOND);
+    assert!(simulation.signers[source].state.is_wiped());
 }

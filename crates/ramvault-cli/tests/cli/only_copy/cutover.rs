@@ -75,7 +75,7 @@ fn a_fourth_loss_of_both_volumes_in_a_cutover_loses_no_sector() {
 
 #[test]
 fn a_fourth_loss_of_the_target_after_the_cutover_loses_no_sector() {
-    for keep_volume_if_it_fits in [false, true] {
+    for (keep_volume_if_it_fits, is_source_lost) in [(false, false), (true, false), (false, true)] {
         let source = TestCluster::start(1, SECTOR_COUNT);
         let target = source.start_target(1, SECTOR_COUNT);
         block_on(fill_home(&source).close()).unwrap();
@@ -84,6 +84,12 @@ fn a_fourth_loss_of_the_target_after_the_cutover_loses_no_sector() {
         wait_until("the volume is loaded", || {
             (0..SECTOR_COUNT).all(|sector| volume.read(sector).wait().is_ok())
         });
+        if is_source_lost {
+            source.kill_members(&Vec::from_iter((0..7).map(|slot| (HOME, slot))));
+            wait_until("the signer knows of the loss", || {
+                matches!(volume.wait_erased(0, ramvault::Version::UNWRITTEN).wait(), Err(Error::Lost { .. }))
+            });
+        }
         migrate_with_interruption(&volume, &target, MigrationStep::Copy, &AtomicBool::new(false), || ())
             .unwrap();
         target.wait_until_spares_are_freed();
