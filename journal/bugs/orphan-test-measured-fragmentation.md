@@ -19,4 +19,4 @@ Nothing leaks. About 120 more small allocations come to lie between free chunks,
 
 The first guess was the enclave's code, which the resident size includes. It did not change by one page.
 
-**Fix.** The test was wrong. It now takes its baseline after 240 crashes, and applies the same bound to 1,000 more. It takes a quarter longer. `signer_crashes_leave_memory_flat` still bounds crashes 7 to 24.
+**Fix.** The test was wrong. It now allows 2 MiB for 240 crashes, and applies the old bound to 1,000 more. A second reader accepted that. It takes a quarter longer. `signer_crashes_leave_memory_flat` still bounds crashes 7 to 24.

@@ -11,6 +11,6 @@ The tester's machines also held a home, which then failed the export. With the o
 
 **Rejected.** Counting the slots of `declare-dead --hosts` as lost. That declaration gives up no member, and the state `lost` also permits `down --lost` and a restore.
 
-**Cost.** A wrong declaration fences the signer on the homes, and the backup lacks the lines. It erases nothing.
+**Cost.** A wrong declaration fences the signer on the homes, and the backup lacks the lines. It erases nothing, but the next attach has the salvage's epoch and is fenced. It also [spoiled later increments](increments-after-a-salvage-lacked-the-lines.md).
 
 **Test.** `a_salvage_skips_a_silent_cache_array_that_is_declared_dead_and_lacks_a_majority`.

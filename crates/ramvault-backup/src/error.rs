@@ -54,6 +54,8 @@ pub enum BackupError {
     Superseded { path: PathBuf },
     #[error("an online migration has changed the volume; export again")]
     Migrated,
+    #[error("the newest backup is a salvage, which only another salvage may continue")]
+    SalvagedChain,
     #[error("the backup was cancelled")]
     Cancelled,
     #[error("system error: {0}")]

@@ -108,8 +108,9 @@ pub fn export_salvage(
 ) -> Result<Backup, BackupError> {
     let mut catalog = Catalog::open(&options.directory, key.get_verifying_key())?;
     let has_backups = !catalog.list_names().is_empty();
-    let chain = has_backups.then(|| load_continuable_chain(&mut catalog, options)).transpose()?;
+    let chain = has_backups.then(|| load_readable_chain(&mut catalog, options)).transpose()?;
     let mut export = Export::start_next(snapshot, key, &mut catalog, chain.as_ref(), options)?;
+    export.writer.manifest.is_salvage = true;
     export.writer.manifest.unix_time_ms =
         catalog.find_newest_complete_backup().map_or(0, |backup| backup.manifest.unix_time_ms);
     export.min_current_version =
@@ -120,11 +121,21 @@ pub fn export_salvage(
     })
 }
 
-/// Returns the chain, unless it is damaged or has other recipients. Every recipient must be able to read a whole chain.
+/// Returns the chain that the next increment of a serving volume may continue.
 pub(crate) fn load_continuable_chain(
     catalog: &mut Catalog,
     options: &BackupOptions,
 ) -> Result<Chain, BackupError> {
+    let chain = load_readable_chain(catalog, options)?;
+    // An increment has only later writes, so the chain would lack those lines for good.
+    match chain.get_newest().manifest.is_salvage {
+        true => Err(BackupError::SalvagedChain),
+        false => Ok(chain),
+    }
+}
+
+/// Returns the chain, unless it is damaged or has other recipients. Every recipient must be able to read a whole chain.
+fn load_readable_chain(catalog: &mut Catalog, options: &BackupOptions) -> Result<Chain, BackupError> {
     let chain = catalog.load_chain()?;
     match chain.get_newest().manifest.recipients == options.recipients.list_keys() {
         true => Ok(chain),

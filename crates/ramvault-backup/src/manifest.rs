@@ -2,7 +2,7 @@
 //!
 //! The file is [`MAGIC`], the format and the length of the body (each a little-endian `u32`), the volume's id, the body,
 //! and the Ed25519 signature of all that. The body is the postcard encoding of [`Manifest`], followed since format 2 by
-//! that of its `coverage` and `replaced_recipients`. Only `decode_source` parses an unverified body.
+//! that of its `coverage`, `replaced_recipients` and `is_salvage`. Only `decode_source` parses an unverified body.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -89,6 +89,9 @@ pub struct Manifest {
     /// The hashes of the keys that earlier backups had as recipients, and this one has not. Empty in format 1.
     #[serde(skip)]
     pub replaced_recipients: BTreeSet<Digest>,
+    /// Whether it may lack writes below `version` that were only in the cache array. False in format 1.
+    #[serde(skip)]
+    pub is_salvage: bool,
 }
 
 /// What a backup asserts about the sectors of which it has no state, so that a search for them can skip it.
@@ -142,7 +145,9 @@ impl Manifest {
     /// Returns the signed file.
     pub fn encode(&self, key: &ManifestSigningKey) -> Vec<u8> {
         let (format, body) = match &self.coverage {
-            Some(coverage) => (FORMAT, postcard::to_vec(&(self, coverage, &self.replaced_recipients))),
+            Some(coverage) => {
+                (FORMAT, postcard::to_vec(&(self, coverage, &self.replaced_recipients, self.is_salvage)))
+            }
             None => (FIRST_FORMAT, postcard::to_vec(self)),
         };
         sign_body(format, &body.expect("a vector accepts any manifest"), key)
@@ -193,11 +198,14 @@ impl Manifest {
     fn parse_body(format: u32, body: &[u8]) -> Result<Self, Defect> {
         let result = match format {
             FIRST_FORMAT => postcard::from_bytes_exact(body),
-            _ => postcard::from_bytes_exact(body).map(|(manifest, coverage, replaced_recipients)| Self {
-                coverage: Some(coverage),
-                replaced_recipients,
-                ..manifest
-            }),
+            _ => postcard::from_bytes_exact(body).map(
+                |(manifest, coverage, replaced_recipients, is_salvage)| Self {
+                    coverage: Some(coverage),
+                    replaced_recipients,
+                    is_salvage,
+                    ..manifest
+                },
+            ),
         };
         result.map_err(|error| Defect::Malformed(error.to_string()))
     }

@@ -81,6 +81,7 @@ impl BackupWriter {
             unread_sectors: Default::default(),
             parts: Vec::new(),
             replaced_recipients: catalog.list_replaced_recipients(recipients),
+            is_salvage: false,
             coverage: Some(coverage),
         };
         let (key, recipients) = (key.clone(), recipients.clone());

@@ -73,6 +73,25 @@ fn a_salvage_adds_newer_copies_of_lost_sectors_that_increments_did_not_read_agai
     });
 }
 
+/// A cache array that was declared dead may return.
+#[test]
+fn the_backup_after_a_salvage_starts_a_new_chain() {
+    for is_periodic in [false, true] {
+        let (_cluster, volume, store) = start_volume();
+        let options = create_options(&store);
+        export_backup(&volume, &options, false, drop).unwrap();
+        let snapshot = block_on(volume.snapshot()).unwrap();
+        let salvage = export_salvage(snapshot, &store.key, &options, drop).unwrap();
+        assert!(salvage.manifest.since.is_some());
+        match is_periodic {
+            true => ramvault_backup::BackupLoop::start(&volume, options).unwrap().stop().unwrap(),
+            false => drop(export_backup(&volume, &options, false, drop).unwrap()),
+        }
+        let chain = store.open_catalog().load_chain().unwrap();
+        assert!(chain.get_full().manifest.sequence > salvage.manifest.sequence, "an increment continues it");
+    }
+}
+
 #[test]
 fn a_salvage_hides_no_backed_up_value_and_adds_what_the_backups_lack() {
     let (cluster, volume, store) = start_volume();

@@ -95,6 +95,6 @@ async fn export_volume(arguments: &Arguments, cluster: &Cluster) -> anyhow::Resu
             Duration::ZERO
         }
     };
-    let backup_result = write_last_backup(backups.filter(|_| result.is_ok()));
+    let backup_result = write_last_backup(backups);
     close_served_volume(&volume, timeout, result.is_ok()).await.and(result).and(backup_result)
 }

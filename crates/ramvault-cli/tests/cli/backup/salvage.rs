@@ -6,7 +6,7 @@ use ramvault::{Error, block_on};
 use ramvault_host::ArrayState;
 
 use super::{BackupStore, assert_sectors, create_body, get_directory, write_sectors};
-use crate::support::{LITERAL, Signal, TestCluster, assert_refusal, assert_success, send_signal};
+use crate::support::{LITERAL, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 
 const SECTOR_COUNT: u64 = 200;
 const CACHE_ARRAY: usize = 2;
@@ -87,4 +87,29 @@ fn a_salvage_skips_a_silent_cache_array_that_is_declared_dead_and_lacks_a_majori
     assert_eq!(block_on(volume.accept_sectors(intact.clone())), Ok(SECTOR_COUNT / 2));
     intact.into_iter().for_each(|sector| assert_sectors(&volume, sector..sector + 1, 1));
     assert!(lost.into_iter().all(|sector| matches!(volume.read(sector).wait(), Err(Error::Corrupt { .. }))));
+}
+
+#[test]
+fn an_export_has_the_lines_of_a_cache_array_that_returns_after_a_salvage() {
+    let source = TestCluster::start_with(&["--arrays=2", "--sectors=200", LITERAL]);
+    let store = BackupStore::create();
+    assert_success(store.run_export(&source));
+    let volume = source.attach();
+    volume.write(0, &create_body(0, 1)).wait().unwrap();
+    block_on(volume.close()).unwrap();
+    let pids = [0, 1, 2, 3, 4, 5, 6].map(|slot| source.get_pid(CACHE_ARRAY, slot));
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    let (recipient, output) = (store.get_path("identity.pub"), store.get_path("backups"));
+    let arguments =
+        ["export", "--salvage", "--cache-dead", "--force", "--recipient", &recipient, "--output", &output];
+    wait_until("the salvage is published", || source.run(&arguments).status.success());
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    let count_written =
+        || store.restore(&["--dry-run", "--dir", get_directory(&source)])["written_count"].clone();
+    assert_eq!(count_written(), 0, "the home has the sector");
+
+    // The first attach has the salvage's epoch.
+    let arguments = ["export", "--force", "--recipient", &recipient, "--output", &output];
+    wait_until("an export succeeds", || source.run(&arguments).status.success());
+    assert_eq!(count_written(), 1);
 }

@@ -87,11 +87,17 @@ fn the_death_of_the_caller_writes_a_last_backup() {
     let (cluster, store) = (TestCluster::start(1, 100), BackupStore::create());
     let mut child = create_signer_command(&cluster).args(store.list_hourly_arguments()).spawn().unwrap();
     let mut input = child.stdin.take().unwrap();
-    writeln!(input, "{}", json!({"create": {"wallet": 1, "balance": 100}})).unwrap();
-    wait_until("the first backup is published", || !store.list_backups().is_empty());
-    BufReader::new(child.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+    let mut answers = BufReader::new(child.stdout.take().unwrap()).lines();
+    for wallet in [1, 2] {
+        wait_until("the wallet exists", || {
+            writeln!(input, "{}", json!({"create": {"wallet": wallet, "balance": 100}})).unwrap();
+            answers.next().unwrap().unwrap().starts_with(r#"{"ok""#)
+        });
+        wait_until("the first backup is published", || !store.list_backups().is_empty());
+    }
+    drop(answers);
     // Its answer meets a closed pipe.
-    writeln!(input, "{}", json!({"create": {"wallet": 2, "balance": 100}})).unwrap();
+    writeln!(input, "{}", json!({"show": {"wallet": 2}})).unwrap();
     assert!(!child.wait().unwrap().success());
     assert_eq!(store.restore(&["--dry-run", "--dir", get_directory(&cluster)])["written_count"], 2);
 }

@@ -108,6 +108,7 @@ fn check_resolution_without_successor(array: usize) {
 fn check_memory_over_crashes(warmup_crash_count: usize, crash_count: usize) {
     const TRIM_TIME: Duration = Duration::from_secs(6);
     const MAX_GROWTH_BYTES: u64 = 1 << 20;
+    const MAX_WARMUP_BYTES: u64 = 2 << 20;
     const MAX_BURST_BYTES: u64 = 16 << 20;
     let scenario = Scenario::start(HOME);
     let measure_after_crash = |crash_index: usize| {
@@ -120,8 +121,15 @@ fn check_memory_over_crashes(warmup_crash_count: usize, crash_count: usize) {
         let status = scenario.fixture.cluster().get_status();
         status.arrays[HOME].members[..4].iter().map(|member| member.resident_bytes).min().unwrap()
     };
-    let first_peak_bytes = (0..warmup_crash_count).map(measure_after_crash).max().unwrap();
-    let initial_bytes = measure_at_rest();
+    // The first crashes map the code of each kind of seal.
+    let first_peak_bytes = (0..6).map(measure_after_crash).max().unwrap();
+    let mut initial_bytes = measure_at_rest();
+    let warmup_peak_bytes = (0..warmup_crash_count).map(measure_after_crash).max();
+    if warmup_crash_count > 0 {
+        let cold_bytes = std::mem::replace(&mut initial_bytes, measure_at_rest());
+        assert!(initial_bytes <= cold_bytes + MAX_WARMUP_BYTES, "{cold_bytes} bytes grew to {initial_bytes}");
+    }
+    let first_peak_bytes = warmup_peak_bytes.unwrap_or(0).max(first_peak_bytes);
     let peak_bytes = (0..crash_count).map(measure_after_crash).fold(first_peak_bytes, u64::max);
     let final_bytes = measure_at_rest();
     let sizes = format!("{initial_bytes} bytes at rest, {peak_bytes} at the peak, {final_bytes} at the end");
@@ -139,8 +147,7 @@ fn members_resolve_orphans_without_a_successor() {
 
 #[test]
 fn signer_crashes_leave_memory_flat() {
-    // The first crashes map the code of each kind of seal.
-    check_memory_over_crashes(6, 18);
+    check_memory_over_crashes(0, 18);
 }
 
 #[test]
