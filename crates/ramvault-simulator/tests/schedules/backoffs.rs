@@ -61,6 +61,18 @@ fn a_large_reply_after_an_outage_does_not_postpone_the_retry_of_lost_ones() {
 /// The schedule of seed 27010415471 on 9a66ad0d.
 #[test]
 fn a_large_reply_after_an_outage_does_not_postpone_the_replacement_of_dead_sources() {
+    // With a delay, the request is not overdue at its first timeout, so only the read ends the hold.
+    [0, 15].map(Duration::from_millis).into_iter().for_each(read_beside_dead_sources);
+}
+
+/// Open: `journal/bugs/retry-hold-outlasted-dead-sources.md`.
+#[test]
+#[should_panic(expected = "the read waits for the hold")]
+fn dead_sources_are_replaced_although_the_first_replies_of_the_others_are_late() {
+    read_beside_dead_sources(Duration::from_millis(100));
+}
+
+fn read_beside_dead_sources(reply_delay: Duration) {
     let mut script = Script::start_with(|config| {
         config.geometry = Geometry::new(10, 3, 4096).unwrap();
         config.writer.tail_limit = 0;
@@ -75,10 +87,11 @@ fn a_large_reply_after_an_outage_does_not_postpone_the_replacement_of_dead_sourc
     let (_, rule) = start_held_catch_up(&mut script);
     let (writer, replies) = (script.writer, script.remove_rule(rule));
     replies[..3].iter().for_each(|reply| script.kill(reply.from));
+    script.run_for(reply_delay);
     replies.into_iter().skip(3).for_each(|reply| script.deliver(reply));
     let read = script.begin_read(writer, SECTOR);
     script.run_for(Duration::from_millis(500));
-    assert_eq!(script.get_read_value(writer, read), Some(Written(V2)));
+    assert_eq!(script.get_read_value(writer, read), Some(Written(V2)), "the read waits for the hold");
 }
 
 #[test]
