@@ -19,4 +19,6 @@ A field of the backup record was rejected. Each attach rewrites that record from
 
 **Still open.** Members of 0.4.0 and older drop the message (`a_probe_of_members_of_version_6_learns_of_a_failed_migration`, expected to fail), for [the same reason](../backup-record.md#where-protocol-6-could-keep-it) as the backup record. A command of 0.4.0 records nothing.
 
+A model reviewer found that an exploited retired build can pass a forged list through a blank enclave, and that its high epoch hides every later one. Bounding the epoch by the array's does not help, because a high revision has the same effect. It needs the same fix as a forged record of the array.
+
 **Tests.** `wait_erased_of_a_later_signer_covers_the_target_of_a_failed_migration`, `the_target_of_a_failed_offline_migration_is_known_after_a_migration_to_another_one`, `wait_erased_fails_after_a_failed_migration_until_a_command_abandons_its_target`, and the simulator's `backup_record` schedules.

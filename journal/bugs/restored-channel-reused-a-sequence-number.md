@@ -8,7 +8,7 @@ Found by a model tester. One transfer followed the last backup of the payer's vo
 
 **Cost.** Up to 1.3 KB of the channel's sector. The new field is last, so an existing channel reads it from its padding as unknown; that slot is unprotected until its next transfer.
 
-**Test.** `a_restored_channel_is_credited_only_in_a_later_epoch_and_only_once`.
+**Test.** `a_transfer_from_a_restored_channel_does_not_pass_for_an_earlier_one`.
 
 ## Slots that release 0.4.0 decided
 
@@ -24,26 +24,15 @@ Found by a model tester. One transfer followed the last backup of the payer's vo
 
 **Test.** `a_decision_of_release_4_settles_only_a_transfer_that_that_release_has_started`.
 
-## The transfer stayed pending
+## Still open: the transfer stays pending
 
-The payer could give a refused transfer the payee's next number. But a backup can also hold a pending transfer that the payee has credited since, and whose slot has moved on. The payee refuses both alike, and the second would be credited twice.
+The payer could give a refused transfer the payee's next number. But a backup can also hold a pending transfer that the payee has credited since, and whose slot has moved on. The payee keeps only each slot's last transfer, so it refuses both alike, and the second would be credited twice. Telling them apart needs a step at the restore that marks the channel and judges its pending transfers, and the restored balances need the same reconciliation.
 
-**Fix.** A new transfer's number is at least its signer's epoch times 2^32, and the payee also accepts the first number of a later epoch. A restore raises the epoch, so new transfers pass, and restored ones keep their old numbers. The host gains nothing against a restored payee: it could already replay the forgotten requests in their order.
+**A fix that was built and undone.** A new transfer's number started at its signer's epoch times 2^32, and the payee accepted the first number of a later epoch. New transfers of a restored payer then settled, on real processes too. It failed in two ways:
 
-**Cost.** A payee of 0.4.0 refuses such a number, so a new payer's transfers stay pending until that payee is upgraded.
+- A model reviewer found a double credit. A payment is credited, the payer is restored to before it, and the client repeats it. The old number made the payee repeat or refuse its decision, but the new one passed.
+- A model tester found that two restores of one backup start at the same epoch, so the second one's transfers still stayed pending.
 
-**Tests.** `a_new_transfer_settles_after_a_restore_of_its_channel` and `a_restarted_payer_reaches_a_restored_payee`.
+The first holds for any rule that settles new transfers by itself. A restored payer cannot tell a new payment from a repeat, and neither can a payee that keeps only each slot's last transfer.
 
-## Still open: a restored payee
-
-A request whose number skips within an epoch is refused until the payer restarts, and stays pending. No rule of the payee can settle it. Take two histories: the payer starts the transfer after the restore, or the payee had credited it just before the loss, to a wallet on a home that survived. The restored channel and the request are the same in both, and the first needs a credit that the second must not get.
-
-`a_running_payer_reaches_a_restored_payee` is expected to fail.
-
-## Still open: a second restore of one backup
-
-A model tester found that both restored volumes start at the same epoch. The second one's new transfers then repeat or undercut the numbers of the first, and stay pending. None is confirmed without its credit.
-
-A restore has only the backup, so it cannot know the epochs of an earlier one, and the host owns the clock. A number from the volume's id would be unique, but the payee needs an order to refuse a replay. The payee could instead name its number in a refusal, and the payer renumber only a transfer that its current volume has started. That needs a new message and a volume id per slot, and was not built.
-
-`a_new_transfer_is_credited_after_a_second_restore_of_one_backup` is expected to fail.
+`a_new_transfer_settles_after_a_restore_of_its_channel` is expected to fail.

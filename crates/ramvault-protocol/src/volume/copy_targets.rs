@@ -37,7 +37,7 @@ impl<C> VolumeState<C> {
 
     /// The record precedes the confirmation of every later read, so a quorum has it before that read is copied.
     pub(super) fn set_copy_targets(&mut self, targets: Vec<VolumeId>) {
-        let (epoch, revision) = (self.next_version.epoch, self.copy_targets.revision + 1);
+        let (epoch, revision) = (self.next_version.epoch, self.copy_targets.revision.saturating_add(1));
         self.copy_targets = Arc::new(CopyTargetRecord { epoch, revision, targets });
         let command = ArrayCommand::SetCopyTargetRecord(Arc::clone(&self.copy_targets));
         self.commands.push_back((self.layout.cache_array(), command));

@@ -3,8 +3,6 @@
 //! A transfer has three steps. Each must commit together with its wallet before its result leaves the signer.
 //! A slot carries one transfer at a time, and is reused only after step 3. So the payee's end needs to
 //! remember only the last decision of each slot, and any lower sequence number is a replay.
-//!
-//! The high half of a sequence number is the payer's epoch. A restore raises it above those that followed the backup.
 
 use anyhow::{Context, bail, ensure};
 use ramvault::VolumeId;
@@ -16,7 +14,6 @@ use crate::wallet::{LimitReached, Payment, Wallet};
 
 /// The limit on pending transfers in each direction. The slots take at most 3.3 KB of the sector.
 pub const SLOT_COUNT: usize = 32;
-const EPOCH_SHIFT: u32 = 32;
 const FORMAT_TAG: [u8; 8] = *b"channel1";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -80,7 +77,6 @@ impl Channel {
         payer: &mut Wallet,
         payment: &Payment,
         payee: u64,
-        epoch: u32,
     ) -> anyhow::Result<Envelope> {
         let Payment { wallet, idempotency_key, amount, .. } = *payment;
         let transfer = Transfer { payer: wallet, idempotency_key, payee, amount };
@@ -93,8 +89,7 @@ impl Channel {
                 ))
             })?;
             let slot = &mut self.outgoing[index];
-            let sequence_number = (slot.sequence_number + 1).max(u64::from(epoch) << EPOCH_SHIFT);
-            *slot = OutgoingSlot { sequence_number, pending: Some(transfer) };
+            *slot = OutgoingSlot { sequence_number: slot.sequence_number + 1, pending: Some(transfer) };
             self.needs_matched_reply[index] = true;
         }
         let request = self.list_pending().find(|request| request.transfer == transfer);
@@ -134,10 +129,7 @@ impl Channel {
         let slot = &mut self.incoming[usize::from(request.slot_index)];
         let decided_transfer = &mut self.decided_transfers[usize::from(request.slot_index)];
         let sequence_number = request.sequence_number;
-        let starts_epoch = sequence_number.trailing_zeros() >= EPOCH_SHIFT;
-        if sequence_number == slot.sequence_number + 1
-            || (starts_epoch && sequence_number > slot.sequence_number)
-        {
+        if sequence_number == slot.sequence_number + 1 {
             let is_credited = payee.is_some_and(|payee| payee.credit(request.transfer.amount).is_ok());
             *slot = IncomingSlot { sequence_number, is_credited };
             *decided_transfer = Some(request.transfer);

@@ -50,8 +50,8 @@ impl Signer {
         {
             indexes.push(index);
         }
-        let (input, epoch) = (payment.clone(), self.volume.epoch());
-        let update = self.volume.update_many(&indexes, move |sectors| apply_payment(&input, epoch, sectors));
+        let input = payment.clone();
+        let update = self.volume.update_many(&indexes, move |sectors| apply_payment(&input, sectors));
         // The result arrives with the commit, after which no signer can use this counter again. Signing here
         // also keeps that slow step off the volume's thread.
         let (payer, result) = update.await??.value;
@@ -153,7 +153,6 @@ impl Signer {
 /// Returns the payer, and the result if the payment is pending or refused. Both sectors commit or neither does.
 fn apply_payment(
     payment: &Payment,
-    epoch: u32,
     sectors: &mut [SectorUpdate],
 ) -> anyhow::Result<(Wallet, Option<PaymentResult>)> {
     let (payer_sector, other_sectors) = sectors.split_first_mut().expect("an update has a sector");
@@ -166,7 +165,7 @@ fn apply_payment(
     let result = match payer.find_state(payment)? {
         // A receipt settles an earlier unknown outcome: this update succeeds only if that write has committed.
         Some(PaymentState::Paid { .. } | PaymentState::Refunded) => return Ok((payer, None)),
-        state => match start_payment(&mut payer, payment, epoch, other_sectors.first_mut()) {
+        state => match start_payment(&mut payer, payment, other_sectors.first_mut()) {
             Ok(request) => request.map(PaymentResult::Pending),
             Err(error) if error.is::<LimitReached>() => return Err(error),
             Err(error) if state.is_some() => bail!(AttemptFailed(error.to_string())),
@@ -186,14 +185,13 @@ fn apply_payment(
 fn start_payment(
     payer: &mut Wallet,
     payment: &Payment,
-    epoch: u32,
     other_sector: Option<&mut SectorUpdate>,
 ) -> anyhow::Result<Option<Envelope>> {
     if let Payee::Remote { partition, wallet: payee_index } = payment.to {
         let sector =
             other_sector.with_context(|| format!("this volume has no channel to partition {partition}"))?;
         let mut channel = decode_channel(partition, sector.current())?;
-        let request = channel.start_transfer(payer, payment, payee_index, epoch)?;
+        let request = channel.start_transfer(payer, payment, payee_index)?;
         sector.write(&encode_sector(&channel)?);
         return Ok(Some(request));
     }

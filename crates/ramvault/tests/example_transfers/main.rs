@@ -90,7 +90,7 @@ fn the_largest_wallet_and_channel_fit_in_a_sector() {
     let to = Payee::Remote { partition: u64::MAX, wallet: u64::MAX };
     for idempotency_key in (0..channel::SLOT_COUNT as u64).map(|index| u64::MAX - index) {
         let payment = Payment { wallet: u64::MAX, idempotency_key, amount: u64::MAX / 64, to: to.clone() };
-        channel.start_transfer(&mut payer, &payment, u64::MAX, 0).unwrap();
+        channel.start_transfer(&mut payer, &payment, u64::MAX).unwrap();
     }
     encode_sector(&payer).unwrap();
     // Each sequence number and amount can take up to 9 more bytes.
@@ -251,7 +251,7 @@ fn a_decision_of_release_4_settles_only_a_transfer_that_that_release_has_started
     let start_transfer = |amount| {
         let (mut channel, mut payer) = (create_channel(0), Wallet::generate(1_000).unwrap());
         let payment = Payment { wallet: 3, idempotency_key: amount, amount, to: REMOTE_PAYEE };
-        let request = channel.start_transfer(&mut payer, &payment, 3, 0).unwrap();
+        let request = channel.start_transfer(&mut payer, &payment, 3).unwrap();
         (channel, payer, payment, request)
     };
     let (old_channel, mut payer, payment, request) = start_transfer(1);
@@ -277,43 +277,12 @@ fn create_channel(partition: u64) -> channel::Channel {
     channel::Channel::new([0; 32].into(), partition, 1 - partition, volume_id)
 }
 
-fn create_transfer(amount: u64) -> Payment {
-    Payment { wallet: 3, idempotency_key: amount, amount, to: REMOTE_PAYEE }
-}
-
-#[test]
-fn a_restored_channel_is_credited_only_in_a_later_epoch_and_only_once() {
-    let (mut payee_channel, mut payee) = (create_channel(1), Wallet::generate(0).unwrap());
-    let [first, same_epoch, later_epoch] = [(1, 1), (20, 1), (300, 65_537)].map(|(amount, epoch)| {
-        let mut payer = Wallet::generate(1_000).unwrap();
-        create_channel(0).start_transfer(&mut payer, &create_transfer(amount), 3, epoch).unwrap()
-    });
-    let replies = [&first, &same_epoch, &later_epoch, &later_epoch, &first]
-        .map(|request| payee_channel.handle_message(Some(&mut payee), request).is_ok());
-    assert_eq!(replies, [true, false, true, true, false]);
-    assert_eq!(payee.summarize().unwrap().balance, 301);
-}
-
 #[test]
 fn a_transfer_that_a_restore_has_removed_from_only_its_channel_or_its_wallet_is_an_error() {
-    let (mut channel, mut payer, payment) =
-        (create_channel(0), Wallet::generate(1).unwrap(), create_transfer(1));
-    let request = channel.start_transfer(&mut payer, &payment, 3, 1).unwrap();
-    assert!(create_channel(0).start_transfer(&mut payer, &payment, 3, 2).is_err());
+    let (mut channel, mut payer) = (create_channel(0), Wallet::generate(1).unwrap());
+    let payment = Payment { wallet: 3, idempotency_key: 1, amount: 1, to: REMOTE_PAYEE };
+    let request = channel.start_transfer(&mut payer, &payment, 3).unwrap();
+    assert!(create_channel(0).start_transfer(&mut payer, &payment, 3).is_err());
     let reply = create_channel(1).handle_message(None, &request).unwrap().unwrap();
     assert!(channel.handle_message(Some(&mut Wallet::generate(1).unwrap()), &reply).is_err());
-}
-
-/// Open bug: two restores of one backup start at the same epoch.
-#[test]
-#[should_panic(expected = "the transfer stays pending")]
-fn a_new_transfer_is_credited_after_a_second_restore_of_one_backup() {
-    let (mut payee_channel, mut payee) = (create_channel(1), Wallet::generate(0).unwrap());
-    let [first_result, second_result] = [1, 20].map(|amount| {
-        let mut payer = Wallet::generate(1_000).unwrap();
-        let request = create_channel(0).start_transfer(&mut payer, &create_transfer(amount), 3, 65_537);
-        payee_channel.handle_message(Some(&mut payee), &request.unwrap())
-    });
-    first_result.unwrap();
-    assert!(second_result.is_ok(), "the transfer stays pending");
 }

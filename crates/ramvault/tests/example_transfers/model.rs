@@ -1,6 +1,6 @@
 //! A deterministic replacement for the part of the library that the example uses. Any call can fail.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -67,7 +67,6 @@ pub type FaultQueue = Rc<RefCell<VecDeque<Option<Fault>>>>;
 #[derive(Clone)]
 pub struct Volume {
     id: u8,
-    epoch: Rc<Cell<u32>>,
     /// Set if the volume is retired.
     pub successor: Option<VolumeId>,
     sectors: Rc<RefCell<Vec<Sector>>>,
@@ -83,7 +82,6 @@ impl Volume {
         let sectors = RefCell::new(vec![Sector(SectorState::Unwritten, Rc::default()); capacity as usize]);
         Self {
             id,
-            epoch: Rc::new(1.into()),
             successor: None,
             fenced_sectors: sectors.clone().into(),
             sectors: sectors.into(),
@@ -103,11 +101,6 @@ impl Volume {
     /// Sets the state that [`Fault::Fenced`] sees.
     pub fn fork_signer(&self) {
         self.fenced_sectors.replace(self.get_sectors());
-        self.epoch.set(self.epoch.get() + 1);
-    }
-
-    pub fn epoch(&self) -> u32 {
-        self.epoch.get()
     }
 
     pub fn compute_volume_id(&self) -> VolumeId {

@@ -151,6 +151,8 @@ fn a_fenced_server_that_has_restored_its_home_does_not_refuse_an_unforced_migrat
     send_signal(server.child.id(), Signal::CONT);
     wait_for_metric(address, "ramvault_client_fenced 1");
     block_on(successor.close()).unwrap();
+    // The server counts the crashed home's sectors until their restore has committed.
+    wait_for_metric(address, &format!("ramvault_client_only_copy_sectors {}", SECTOR_COUNT / 2));
     recover_home(&source);
     wait_for_metric(address, "ramvault_client_only_copy_sectors 0");
     assert_success(source.run(&["migrate", "--to", get_directory(&target)]));
