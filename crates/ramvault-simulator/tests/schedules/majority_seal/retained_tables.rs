@@ -258,6 +258,12 @@ fn a_dead_successor_does_not_stall_the_cache_array() {
     script.run_for(SETTLING_TIME);
     script.kill(successor);
     claim_exits(&mut script, &dead_members);
+    script.wait_until("the seal ends", has_majority_sealed);
+    assert_eq!(
+        script.get_record(0).find_slot(successor.get_key()),
+        None,
+        "the seal lists the dead successor"
+    );
     check_recovery(script, Written(V1));
 }
 

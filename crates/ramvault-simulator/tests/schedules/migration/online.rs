@@ -313,7 +313,10 @@ fn the_end_of_an_export_fails_a_wait_erased_behind_an_open_write() {
         Vec::from_iter(erasure.await.err())
     });
     let (_, errors) = testbed.wait_for_result(&migration.result).unwrap();
-    assert!(matches!(errors[..], [VolumeError::Overloaded(_)]), "the target has the secret: {errors:?}");
+    assert!(
+        matches!(errors[..], [VolumeError::Overloaded(Overload::LifecycleChange)]),
+        "the target has the secret: {errors:?}"
+    );
 }
 
 #[test]

@@ -269,7 +269,15 @@ impl Testbed {
     #[track_caller]
     pub fn run_migration_until(&mut self, target: usize, step: Step) -> RunningMigration {
         let migration = self.start_migration(target, &[]);
-        self.wait_until("the migration reaches the step", |_| *migration.step.borrow() == Some(step));
+        let has_reached_step = || *migration.step.borrow() == Some(step);
+        self.wait_until("the migration reaches the step", |_| {
+            has_reached_step() || migration.result.borrow().is_some()
+        });
+        assert!(
+            has_reached_step(),
+            "the migration has ended before {step:?}: {:?}",
+            migration.result.borrow()
+        );
         migration
     }
 
