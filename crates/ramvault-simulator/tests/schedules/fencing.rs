@@ -160,3 +160,16 @@ fn sealed_members_answer_no_read_after_the_successors_record_is_decided() {
     script.wait_until("the successor attaches", |cluster| cluster.is_attached(successor));
     script.resume_service(Written(V1));
 }
+
+#[test]
+fn a_confirmation_needs_a_read_quorum() {
+    let mut script = Script::start();
+    let (writer, members) = (script.writer, script.initial_members.clone());
+    let restriction = script.restrict_writer(writer, &members[..9]);
+    let token = script.begin_confirm(writer);
+    let is_confirmed = script.run_until(SETTLING_TIME, |cluster| cluster.is_confirmed(writer, token));
+    assert!(!is_confirmed, "9 voters have confirmed the writer");
+    script.remove_rule(restriction);
+    script.restrict_writer(writer, &members[..10]);
+    script.wait_until("10 voters confirm the writer", |cluster| cluster.is_confirmed(writer, token));
+}

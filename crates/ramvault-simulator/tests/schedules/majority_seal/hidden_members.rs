@@ -54,6 +54,8 @@ fn six_hidden_members_do_not_prove_their_lifecycle() {
         };
         script.deliver(Envelope { from, to: signer, message });
     }
+    let is_refusal = |event: &ArrayEvent| matches!(event, ArrayEvent::WrongLifecycle(_));
+    assert!(!script.iter_events(signer).any(is_refusal), "six members have proven an old lifecycle");
     script.heal();
     script.wait_until("the signer attaches", |cluster| cluster.is_attached(signer));
 }
