@@ -78,7 +78,11 @@ fn a_full_disk_gives_up_the_older_chain_and_backups_continue() {
     let backups =
         BackupLoop::start(&volume, BackupOptions { interval: Duration::from_millis(200), ..options });
     let backups = backups.unwrap();
-    wait_for_backups(&backups, 1);
+    wait_until(|| {
+        let status = backups.get_status();
+        assert!(status.failure_count < 5, "the loop has freed no space: {status:?}");
+        status.backup_count > 0
+    });
     assert!(backups.get_status().last_error.unwrap().contains("No space left"));
     fs::remove_file(store.get_root().join("filler")).unwrap();
     backups.stop().unwrap();

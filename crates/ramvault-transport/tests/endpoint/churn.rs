@@ -106,5 +106,7 @@ fn a_client_reaches_the_next_member_although_it_has_a_channel_to_one_that_has_en
     network.wait_until(|network| network.count_channels(client, other_id) == SLOT_COUNT);
     network.advance_time(Duration::from_secs(2));
     let transmit = create_transmit(Destination::Member(Slot(0), array.keys[0]), 1, 0);
-    network.wait_until(|network| network.send_from(client, id, &transmit));
+    network.wait_with_description("the client reaches the next member", |network| {
+        network.send_from(client, id, &transmit)
+    });
 }

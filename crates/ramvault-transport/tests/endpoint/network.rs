@@ -277,10 +277,15 @@ impl Network {
     }
 
     #[track_caller]
-    pub fn wait_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
+    pub fn wait_until(&mut self, condition: impl FnMut(&mut Self) -> bool) {
+        self.wait_with_description("the condition holds", condition);
+    }
+
+    #[track_caller]
+    pub fn wait_with_description(&mut self, description: &str, mut condition: impl FnMut(&mut Self) -> bool) {
         let deadline = Instant::now() + Duration::from_secs(60);
         while !condition(self) {
-            assert!(Instant::now() < deadline, "the condition did not hold within 60 s");
+            assert!(Instant::now() < deadline, "timed out waiting until {description}");
             self.run_iteration();
         }
     }

@@ -239,7 +239,7 @@ fn peers_learn_an_address_that_changes_while_their_channels_open() {
         let mut remaining_counts = 0..iteration_count;
         network.wait_until(|_| remaining_counts.next().is_none());
         network.get_node(successor).get_endpoint().set_advertised_address(new_address.clone());
-        network.wait_until(|network| {
+        network.wait_with_description("the peer has the new address", |network| {
             network.get_node(1).get_endpoint().get_status().slots[0].address == Some(new_address.clone())
         });
     }

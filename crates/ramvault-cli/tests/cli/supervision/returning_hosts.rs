@@ -138,7 +138,10 @@ fn a_slot_does_not_return_to_a_host_whose_enclave_ports_are_closed() {
         machine.start_daemon().unwrap();
         // Three times the delay of a return.
         std::thread::sleep(Duration::from_secs(6));
-        wait_for_healthy_array(&cluster, false);
+        wait_until("the slot stays away from the closed ports", || {
+            let status = cluster.get_status();
+            status.is_healthy() && !has_returned(&status)
+        });
         machine.remove_input_rules().unwrap();
         wait_for_healthy_array(&cluster, true);
     });
