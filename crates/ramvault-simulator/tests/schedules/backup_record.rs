@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use ramvault_protocol::message::Body;
 use ramvault_protocol::volume::{BackupRecord, BackupState, CopyTargetRecord};
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayId, VolumeId};
 use ramvault_simulator::NodeId;
@@ -146,6 +147,13 @@ fn a_successor_learns_of_a_copy_that_began_after_its_probe() {
     let delay = script.hold_messages(move |envelope| envelope.from == successor);
     script.submit(successor, ArrayCommand::Attach { epoch: Some(2) });
     let record = record_copy_target(&mut script, 1);
+    // The answers to its `Attach` would have the copy too, if that arrives after the copy has begun.
+    let old_segment = script.get_record(0).segment;
+    script.drop_messages(move |sent| {
+        sent.to == successor
+            && sent.message.segment == old_segment
+            && matches!(sent.message.body, Body::CopyTargetRecord(_))
+    });
     script.release(delay);
     script.run_for(SETTLING_TIME);
     let events = script.iter_events(successor);
