@@ -1,7 +1,7 @@
 //! Finds a configured disk that is not mounted (`journal/bugs/export-wrote-below-an-unmounted-disk.md`).
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 /// Returns an ancestor of `directory` that `/etc/fstab` lists as a mount point, and that has no mount.
 pub(crate) fn find_unmounted_ancestor(directory: &Path) -> Option<PathBuf> {
@@ -27,10 +27,15 @@ fn iter_mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
     fields.map(|field| field.replace(r"\040", " ").replace(r"\011", "\t").replace(r"\134", r"\").into())
 }
 
-/// Canonicalizes the part of `path` that exists.
+/// Like `canonicalize`, for a `path` whose directories need not exist.
 fn resolve_links(path: &Path) -> PathBuf {
-    let resolve = |base: &Path| Some(base.canonicalize().ok()?.join(path.strip_prefix(base).ok()?));
-    path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
+    path.components().fold(PathBuf::new(), |mut resolved, component| {
+        match component {
+            Component::ParentDir => _ = resolved.pop(),
+            _ => resolved.push(component),
+        }
+        resolved.canonicalize().unwrap_or(resolved)
+    })
 }
 
 #[cfg(test)]
@@ -52,6 +57,7 @@ mod tests {
         let cases = [
             ("disk 1/backups", String::new(), true),
             ("link/backups", String::new(), true),
+            ("missing/../link/backups", String::new(), true),
             ("disk 1/backups", create_line(""), true),
             ("link/backups", create_line(r"disk\0401"), false),
             ("disk 1/backups", create_line(r"disk\0401/backups"), false),

@@ -35,10 +35,9 @@ impl<E> VolumeSurvey<E> {
         self.arrays.iter().flatten()
     }
 
-    /// A fenced signer does not count. It stays the owner of a home that no successor has attached.
+    /// A fenced owner of a home counts too, because it may be paused with that home's only copy.
     pub fn has_connected_owner(&self) -> bool {
-        let cache_epoch = self.arrays.last().copied().flatten().map_or(0, |cache| cache.epoch);
-        self.iter_arrays().any(|array| array.is_owner_connected && array.epoch >= cache_epoch)
+        self.iter_arrays().any(|array| array.is_owner_connected)
     }
 
     pub fn get_max_epoch(&self) -> Epoch {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ramvault_protocol::message::Body;
 use ramvault_protocol::volume::{BackupRecord, BackupState, CopyTargetRecord};
-use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayId, VolumeId};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayId, Message, Segment, VolumeId};
 use ramvault_simulator::NodeId;
 
 use crate::old_sessions::deliver_held_in_version;
@@ -144,6 +144,11 @@ fn a_successor_learns_of_a_copy_that_began_after_its_probe() {
     let successor = script.start_writer(0);
     script.submit(successor, ArrayCommand::Probe);
     script.run_for(SETTLING_TIME);
+    // The answers to its requests have the record too, but one member's `Record` suffices for the attach.
+    script.drop_messages(move |envelope| {
+        let Message { segment, body } = &envelope.message;
+        envelope.to == successor && *segment <= Segment(1) && matches!(body, Body::CopyTargetRecord(_))
+    });
     let delay = script.hold_messages(move |envelope| envelope.from == successor);
     script.submit(successor, ArrayCommand::Attach { epoch: Some(2) });
     let record = record_copy_target(&mut script, 1);
