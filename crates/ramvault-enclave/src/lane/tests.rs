@@ -3,7 +3,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use ramvault_channel::BootKey;
 use ramvault_channel::testing::{INITIAL_RELEASE, TestKeys};
 use ramvault_codec::Geometry;
-use ramvault_protocol::{JoinPolicy, Member, MemberConfig, MemberSetup, Service, Slot};
+use ramvault_protocol::{Identity, JoinPolicy, Member, MemberConfig, MemberSetup, Service, Slot};
 use ramvault_transport::MemberEndpoint;
 
 use super::*;
@@ -49,12 +49,18 @@ fn start_lane(keys: &TestKeys) -> (LaneHandle, NoticeReceiver) {
 
 /// Adds an initial member that scrubs every millisecond, and whose peers run nowhere.
 fn add_initial_member(lane: &LaneHandle, keys: &TestKeys) -> (NodeKey, Arc<TableMonitor>) {
+    add_member(lane, keys, true)
+}
+
+/// The member is blank unless `is_initial_member`.
+fn add_member(lane: &LaneHandle, keys: &TestKeys, is_initial_member: bool) -> (NodeKey, Arc<TableMonitor>) {
     let (secret_key, slot, monitor) = (BootKey::generate(), Slot(0), Arc::<TableMonitor>::default());
     let key = secret_key.get_public_key();
+    let listed_key = if is_initial_member { key } else { NodeKey([5; 32]) };
     let initial_member_keys =
-        Vec::from_iter([key].into_iter().chain((1..5).map(|index| NodeKey([index; 32]))));
+        Vec::from_iter([listed_key].into_iter().chain((1..5).map(|index| NodeKey([index; 32]))));
     let genesis = keys.create_genesis(Geometry::new(4, 1, 32).unwrap(), 64, &initial_member_keys);
-    let (identity, array_id) = (genesis.founders[0], genesis.compute_id());
+    let (identity, array_id) = (Identity { key, ..genesis.founders[0] }, genesis.compute_id());
     let memory = Box::new(MonitoredTable(vec![0; Member::get_table_bytes(&genesis)], Arc::clone(&monitor)));
     let interval = Duration::from_millis(1);
     let config =
@@ -141,4 +147,23 @@ fn a_member_that_shares_its_lane_takes_a_limited_number_of_messages_per_iteratio
     for _ in 0..2 {
         assert_eq!(count_admitted(vec![key, other_key, key]), [256, 256, 0]);
     }
+}
+
+#[test]
+fn a_blank_member_sends_nothing_while_a_request_of_its_host_is_unanswered() {
+    let keys = TestKeys::generate();
+    let (lane, _notices) = start_lane(&keys);
+    let (key, _) = add_member(&lane, &keys, false);
+    let has_unsent_output = lane.run_job(move |lane, mut now| {
+        let id = lane.find_member(key).unwrap();
+        [true, false].map(|is_serving| {
+            lane.context.join_gate.set_serving(is_serving);
+            // The member's next `Join` is then due.
+            now += Duration::from_secs(60);
+            lane.call_member(now, id, |member, endpoint| member.handle_timeout(now, endpoint));
+            lane.flush_output(now);
+            lane.catch_panic(now, id, |member, _| member.service.poll_transmit().is_some())
+        })
+    });
+    assert_eq!(has_unsent_output, [Some(true), Some(false)]);
 }
