@@ -215,6 +215,19 @@ fn a_host_with_a_rolled_back_disk_does_not_vote_beside_hosts_that_missed_its_vot
 }
 
 #[test]
+fn hosts_that_miss_the_first_survey_of_a_command_still_vote() {
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS[..5], "").create_volume(&SMALL_VOLUME);
+    hosts[1..].iter_mut().for_each(TestHost::kill_daemon);
+    let mut command = cluster.command("assign-standbys");
+    let mut child = command.arg("--grace-seconds=50").spawn().unwrap();
+    // A survey of closed ports ends at once. The command waits 15 s for a majority.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    std::thread::scope(|scope| hosts[1..].iter_mut().for_each(|host| drop(scope.spawn(|| host.start()))));
+    assert!(child.wait().unwrap().success(), "the command did not ask the hosts again");
+    cluster.wait_for_status(|status| status.standby_policy.grace_seconds == 50);
+}
+
+#[test]
 fn a_host_with_restored_files_does_not_vote_beside_hosts_that_missed_its_vote() {
     let (cluster, mut hosts) = restore_files_after_vote();
     hosts[2..].iter_mut().for_each(|host| host.start());

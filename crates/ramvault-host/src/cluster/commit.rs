@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use super::{Cluster, STATUS_TIMEOUT, is_reachable};
 use crate::agreement::{
     Acceptor, Ballot, BallotOutcome, Ballots, CompactPhase, Phase, Vote, compute_next_generation,
-    is_acceptor, is_takeover_voter, run_ballot,
+    is_acceptor, is_majority, is_takeover_voter, run_ballot,
 };
 use crate::control::{
     ChangeRequest, ChannelError, HostClient, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts,
@@ -62,7 +62,8 @@ impl NoQuorumError {
 impl Cluster {
     /// Completes the generation that an interrupted command may have left accepted, so that a plan starts from it.
     pub(super) fn settle_layout(&self) -> Result<ClusterStatus> {
-        let status = self.get_status();
+        let start = Instant::now();
+        let status = self.wait_for_majority(start);
         status.check_releases()?;
         // A host without a layout takes the command's, which would start an erased volume again.
         ensure!(
@@ -70,9 +71,24 @@ impl Cluster {
             "no host that answers has a layout or an enclave of this volume, so it may be erased; see `ramvault status`"
         );
         self.check_unsigned_layout()?;
-        match self.decide_layout(&self.get_layout(), None, &status, &BTreeSet::new())? {
+        match self.decide_layout(&self.get_layout(), None, &status, &BTreeSet::new(), start)? {
             Some(_) => Ok(self.get_status()),
             None => Ok(status),
+        }
+    }
+
+    /// A ballot asks only the hosts that its status has reached, so one late survey would fail every repetition.
+    fn wait_for_majority(&self, start: Instant) -> ClusterStatus {
+        loop {
+            let status = self.get_status();
+            let hosts = status.hosts.iter().filter(|host| host.error.is_none());
+            if is_majority(&self.get_layout(), hosts.map(|host| host.name.as_str()))
+                || !has_volume_on_hosts(&status)
+                || start.elapsed() >= AGREEMENT_TIMEOUT
+            {
+                return status;
+            }
+            std::thread::sleep(MAX_BALLOT_BACKOFF);
         }
     }
 
@@ -134,7 +150,7 @@ impl Cluster {
         let dead_hosts = &layout.dead_hosts - &base.dead_hosts;
         layout.generation = compute_next_generation(&**base, &dead_hosts);
         let layout = Arc::new(layout);
-        let decided = self.decide_layout(base, Some(layout.clone()), status, &dead_hosts)?;
+        let decided = self.decide_layout(base, Some(layout.clone()), status, &dead_hosts, Instant::now())?;
         ensure!(
             decided.is_some_and(
                 |decided| decided.generation == layout.generation && decided.has_same_plan(&layout)
@@ -185,9 +201,10 @@ impl Cluster {
         mut layout: Option<Arc<Layout>>,
         status: &ClusterStatus,
         dead_hosts: &BTreeSet<String>,
+        start: Instant,
     ) -> Result<Option<Arc<Layout>>> {
         let is_takeover = !dead_hosts.is_empty();
-        let (start, mut ballot) = (Instant::now(), Ballot { round: 1, proposer_id: generate_random_id() });
+        let mut ballot = Ballot { round: 1, proposer_id: generate_random_id() };
         loop {
             // Each ballot signs again, because the key may have been rotated since the last one.
             layout.iter_mut().try_for_each(|layout| self.hosts.keyring.sign_layout(Arc::make_mut(layout)))?;
