@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use ramvault_channel::ReleaseCertificate;
 
+use super::replace::{check_min_release, find_min_release};
 use super::upgrade::list_unupgradable_arrays;
 use crate::{ArrayState, ClusterStatus, Layout};
 
@@ -29,7 +30,10 @@ pub(super) fn choose_added_build(
         members = stuck;
     }
     let certificates = members.iter().map(|(_, planned)| &planned.certificate);
-    let certificate = (certificates.min_by_key(|&other| (Some(other) != requested, other.release)))
+    // An array that was lost during an upgrade keeps its retired build, also if it later counts as unavailable.
+    let min_release = find_min_release(layout, status);
+    let certificate = certificates
+        .min_by_key(|&other| (Some(other) != requested, other.release < min_release, other.release))
         .context("the deployment has no array")?;
     for &(id, planned) in &members {
         let member = status.get_member(id);
@@ -43,11 +47,12 @@ pub(super) fn choose_added_build(
             "{id} runs or admits an enclave of release 0.3.0; run `ramvault upgrade` first, without --keep-min-release"
         );
     }
+    check_min_release(layout, status, certificate.release)?;
     // A new array admits no build below its own, so it would end the revert of all volumes.
-    let min_release = status.iter_members().map(|member| member.report.min_release).max().unwrap_or(0);
+    let reported_release = status.iter_members().map(|member| member.report.min_release).max().unwrap_or(0);
     ensure!(
-        min_release >= certificate.release || !stuck_arrays.is_empty() || is_upgrade_blocked,
-        "the deployment runs release {} and can still revert to {min_release}, which a new volume would end; run \
+        reported_release >= certificate.release || !stuck_arrays.is_empty() || is_upgrade_blocked,
+        "the deployment runs release {} and can still revert to {reported_release}, which a new volume would end; run \
          `ramvault upgrade` first, without --keep-min-release",
         certificate.release
     );
@@ -117,6 +122,26 @@ mod tests {
             assert!(choose_release_beside(ArrayState::Unavailable, counts, false, false).is_err());
             assert!(choose_release_beside(ArrayState::Degraded, counts, false, true).is_err());
         }
+    }
+
+    /// Array 1 was lost during the upgrade to the next release, and has since become unavailable.
+    #[test]
+    fn no_volume_gets_the_retired_build_of_an_unavailable_array() {
+        let (deployment, mut layout) = (create_deployment(13), create_layout());
+        let retired = layout.arrays[1].members[0].certificate.clone();
+        for array in [0, 2] {
+            layout.arrays[array].members.iter_mut().for_each(|member| member.certificate.release += 1);
+        }
+        layout.min_release = Some(retired.release + 1);
+        let mut status = create_status(&layout, &deployment.hosts, &[], &create_voters(&layout));
+        status.arrays[1].state = ArrayState::Unavailable;
+        assert_eq!(choose_added_build(&layout, &status, None, true).unwrap().release, retired.release + 1);
+        let error = choose_added_build(&layout, &status, Some(&retired), true).unwrap_err();
+        assert!(error.to_string().contains("is retired"), "{error}");
+
+        layout.min_release = Some(retired.release + 2);
+        let error = choose_added_build(&layout, &status, None, true).unwrap_err();
+        assert!(error.to_string().contains("is retired"), "{error}");
     }
 
     #[test]

@@ -184,10 +184,14 @@ fn check_successor_fits(layout: &Layout, member: &SlotStatus) -> Result<()> {
 }
 
 pub(super) fn check_min_release(layout: &Layout, status: &ClusterStatus, release: Release) -> Result<()> {
-    let reported = status.iter_members().map(|member| member.report.min_release);
-    let min_release = reported.chain(layout.min_release).max().unwrap_or(0);
+    let min_release = find_min_release(layout, status);
     ensure!(release >= min_release, "release {release} is retired: min_release is {min_release}");
     Ok(())
+}
+
+pub(super) fn find_min_release(layout: &Layout, status: &ClusterStatus) -> Release {
+    let reported = status.iter_members().map(|member| member.report.min_release);
+    reported.chain(layout.min_release).max().unwrap_or(0)
 }
 
 /// Gives `release` to one slot per array among the hosts on which no voter runs it, because it may not start there.
