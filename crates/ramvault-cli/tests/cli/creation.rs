@@ -1,10 +1,11 @@
-//! Open bugs in what `create` reserves.
+//! What `create` reserves.
 
-use std::sync::OnceLock;
+use std::num::NonZeroUsize;
+use std::sync::{Mutex, OnceLock};
 
 use ramvault_host::{Build, Cluster, ClusterDirectory, VolumeOptions};
 
-use crate::support::deployment::TestDeployment;
+use crate::support::deployment::{TestDeployment, allocate_loopback_ip};
 use crate::support::{ENCLAVE, Signal, assert_success, create_command, send_signal};
 
 const DOMAINS: [&str; 5] = ["a", "b", "c", "d", "e"];
@@ -57,4 +58,32 @@ fn the_default_reserve_for_spares_leaves_room_for_a_second_volume() {
         output.status.success(),
         "the first volume's reserve for spares has taken the memory: {output:?}"
     );
+}
+
+#[test]
+fn a_reboot_during_create_leaves_no_volume_with_two_uses_of_one_port() {
+    let ips = DOMAINS.map(|_| allocate_loopback_ip());
+    let TestDeployment { directory, hosts } =
+        TestDeployment::start_with(&DOMAINS, |index| (ips[index], "ports = [17401, 17440]".to_owned()));
+    let cluster_directory = ClusterDirectory::new(directory.path());
+    let build = Build::sign(ENCLAVE.as_ref(), 1, &cluster_directory.load_release_key().unwrap()).unwrap();
+    let hosts = Mutex::new(hosts);
+    // The 65 enclaves start in two batches. The rebooted host has forgotten the ports of the first one.
+    let reboot_host = |step: &str, started_count, _| {
+        if step == "starting enclaves" && started_count > 0 {
+            let host = &mut hosts.lock().unwrap()[1];
+            host.kill();
+            host.start();
+        }
+    };
+    let options = VolumeOptions {
+        array_count: 9,
+        sector_count: 64,
+        members_per_enclave: NonZeroUsize::new(2),
+        ..VolumeOptions::default()
+    };
+    let error = Cluster::create(&cluster_directory, &options, &build, &reboot_host).err().unwrap();
+    assert!(!cluster_directory.get_layout_path().exists(), "the layout is saved: {error:#}");
+    assert!(format!("{error:#}").contains("restarted"), "{error:#}");
+    Cluster::create(&cluster_directory, &options, &build, &|_, _, _| ()).unwrap();
 }

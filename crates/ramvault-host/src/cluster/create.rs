@@ -435,6 +435,10 @@ impl HostSet {
             min_release: None,
             signature: None,
         };
+        if !self.deployment.local {
+            // A host that restarts forgets the ports that it has returned. No later generation could be committed.
+            layout.check_addresses().context("a host may have restarted; run `create` again")?;
+        }
         self.keyring.sign_layout(&mut layout)?;
         // An earlier volume may have left it.
         self.selection.lock().file = None;

@@ -16,6 +16,7 @@ use rustix::net::SendFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub(crate) use session::SessionChannel;
+use socket2::{SockRef, TcpKeepalive};
 
 use super::ticket::Ticket;
 
@@ -28,6 +29,9 @@ const MAX_FRAME_BYTES: usize = u16::MAX as usize;
 const MAX_CHUNK_BYTES: usize = MAX_FRAME_BYTES - 16;
 /// The largest message is an enclave binary.
 const MAX_MESSAGE_BYTES: usize = 512 << 20;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// Unanswered probes end no request before `REQUEST_TIMEOUT`, because a partition may heal.
+const KEEPALIVE_PROBE_COUNT: u32 = (super::REQUEST_TIMEOUT.as_secs() / KEEPALIVE_INTERVAL.as_secs()) as u32;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ChannelError {
@@ -68,6 +72,15 @@ impl From<io::Error> for ChannelError {
 struct DeadlineStream {
     stream: Arc<TcpStream>,
     deadline: Instant,
+}
+
+/// A machine that has rebooted resets the connection at the next probe. Otherwise a request that it had acknowledged
+/// would wait for its whole timeout.
+pub(super) fn connect_with_keepalive(address: SocketAddr, timeout: Duration) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect_timeout(&address, timeout)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(&stream).set_tcp_keepalive(&keepalive.with_retries(KEEPALIVE_PROBE_COUNT))?;
+    Ok(stream)
 }
 
 impl DeadlineStream {
@@ -188,7 +201,7 @@ impl ControlChannel {
         timeout: Duration,
     ) -> Result<Self, ChannelError> {
         let deadline = Instant::now() + timeout;
-        let mut stream = DeadlineStream::new(TcpStream::connect_timeout(&address, timeout)?, deadline)?;
+        let mut stream = DeadlineStream::new(connect_with_keepalive(address, timeout)?, deadline)?;
         stream.write_frame(ticket.as_ref().map_or(&OPENING_FRAME, |ticket| &ticket.0))?;
         let frame = stream.read_frame().map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => ChannelError::Closed,

@@ -439,3 +439,14 @@ fn a_request_has_the_name_of_its_variant() {
     assert_eq!(Request::EraseVolume.get_name(), "EraseVolume");
     assert_eq!(Request::Change(super::ChangeRequest::GetInstanceId).get_name(), "GetInstanceId");
 }
+
+#[test]
+fn a_connection_probes_for_a_reboot_and_outlasts_a_partition_of_the_request_timeout() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let stream = channel::connect_with_keepalive(listener.local_addr().unwrap(), TIMEOUT).unwrap();
+    let socket = socket2::SockRef::from(&stream);
+    let (idle_time, interval) =
+        (socket.tcp_keepalive_time().unwrap(), socket.tcp_keepalive_interval().unwrap());
+    assert!(socket.keepalive().unwrap() && idle_time.max(interval) < REQUEST_TIMEOUT / 10);
+    assert!(idle_time + interval * socket.tcp_keepalive_retries().unwrap() >= REQUEST_TIMEOUT);
+}
