@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ramvault_host::SlotId;
+use ramvault_host::{ArrayState, SlotId};
 
 use crate::arguments::ClusterArguments;
 use crate::output::{confirm_action, format_count};
@@ -44,5 +44,13 @@ pub fn run(Arguments { cluster, array, slots, hosts, yes }: Arguments) -> anyhow
         return Ok(());
     };
     let slots = std::collections::BTreeSet::from_iter(slots).into_iter().map(|slot| SlotId { array, slot });
-    cluster.declare_dead_members(&Vec::from_iter(slots), JOIN_TIMEOUT)
+    cluster.declare_dead_members(&Vec::from_iter(slots), JOIN_TIMEOUT)?;
+    let status = cluster.get_volume_status()?;
+    if status.arrays.get(array).is_some_and(|status| status.state == ArrayState::Unavailable) {
+        eprintln!(
+            "warning: the members are declared dead, but array {array} stays `unavailable` while a host does not \
+             answer, because that host could run their successors"
+        );
+    }
+    Ok(())
 }

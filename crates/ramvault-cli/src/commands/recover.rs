@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
-use ramvault_host::{ArrayRole, RecoveryPlan};
+use ramvault_host::{ArrayRole, RecoveryPlan, SlotId};
 
 use crate::arguments::ClusterArguments;
 use crate::output::{confirm_action, format_count};
@@ -72,8 +72,17 @@ fn print_plan(plan: &RecoveryPlan) {
             array.voter_count
         );
     }
-    for (id, host) in &plan.targets {
-        eprintln!("{id} moves to host {host}");
+    let own_arrays = plan.first_array..plan.first_array + plan.array_count;
+    let (own_targets, other_targets): (Vec<_>, Vec<_>) =
+        plan.targets.iter().partition(|(id, _)| own_arrays.contains(&id.array));
+    for (&id, host) in own_targets {
+        eprintln!("{} moves to host {host}", SlotId { array: id.array - plan.first_array, ..id });
+    }
+    if !other_targets.is_empty() {
+        eprintln!(
+            "their enclaves also take along {} of other volumes",
+            format_count(other_targets.len(), "slot")
+        );
     }
     let has_role = |role| plan.arrays.values().any(|array| array.role == role);
     if has_role(ArrayRole::Home) {

@@ -187,6 +187,61 @@ fn reboots_of_seven_members_lose_an_array_only_once_they_are_declared_dead() {
 }
 
 #[test]
+fn declare_dead_succeeds_although_a_silent_host_keeps_the_array_unavailable() {
+    let (cluster, mut hosts) = start_deployment(7, "--standbys=0");
+    let layout = cluster.cluster().get_layout();
+    let list_slots = |hosts: &[TestHost]| {
+        let members = layout.arrays[HOME].members.iter().enumerate();
+        let members = members.filter(|(_, member)| hosts.iter().any(|host| host.name == member.host));
+        Vec::from_iter(members.map(|(slot, _)| slot.to_string()))
+    };
+    hosts.sort_by_key(|host| list_slots(std::slice::from_ref(host)).len());
+    let slots = list_slots(&hosts[..4]);
+    assert_eq!(slots.len(), 7);
+    reboot_hosts(&mut hosts[..4]);
+    cluster.wait_for_reports();
+    hosts[6].kill_daemon();
+    assert_lasting_state(&cluster, HOME, Unavailable);
+    let output = cluster.run(&["declare-dead", "--array=0", "--slots", &slots.join(",")]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("stays `unavailable`"), "{output:?}");
+    assert_success(output);
+    hosts[6].start();
+    cluster.wait_for_status(|status| status.arrays[HOME].state == Lost);
+}
+
+#[test]
+fn declare_dead_names_the_slot_of_a_host_that_hosts_toml_omits() {
+    let (cluster, mut hosts) = start_deployment(5, "--standbys=0");
+    let layout = cluster.cluster().get_layout();
+    let slot = layout.arrays[HOME].members.iter().position(|member| member.host == "h4").unwrap();
+    hosts[4].kill();
+    cluster.wait_for_status(|status| {
+        status.iter_members().all(|peer| !peer.report.connected_members.contains(&(slot as u8)))
+    });
+    let path = cluster.directory().join("hosts.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.rsplit_once("[[host]]").unwrap().0).unwrap();
+    let output = cluster.run(&["declare-dead", "--array=0", "--slots", &slot.to_string()]);
+    assert_refusal(output, &format!("array 0 slot {slot} has no enclave"));
+}
+
+#[test]
+fn the_plan_of_a_second_volume_numbers_its_arrays_from_zero() {
+    let (first, mut hosts) = start_deployment(7, "--standbys=0");
+    let second = crate::volumes::add_volume(&first, &["--arrays=1", "--sectors=1000"]);
+    hosts[..3].iter_mut().for_each(TestHost::kill);
+    let mut plan = String::new();
+    wait_until("`recover` prints its plan", || {
+        plan = String::from_utf8(second.run(&["recover", "--all"]).stderr).unwrap();
+        plan.contains("array 0 (home)") && plan.contains("array 1 (cache)")
+    });
+    let moves = plan.lines().filter(|line| line.contains("moves to host"));
+    let indexes = std::collections::BTreeSet::from_iter(moves.map(|line| line.split(' ').nth(1).unwrap()));
+    assert_eq!(indexes, ["0", "1"].into(), "{plan}");
+    assert!(plan.contains("slots of other volumes"), "{plan}");
+}
+
+#[test]
 fn recover_starts_joiners_on_other_hosts_in_place_of_dead_machines() {
     for option in ["--standbys=0", "--grace-seconds=3600"] {
         let (cluster, mut hosts) = start_deployment(7, option);

@@ -18,8 +18,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct LastReports(BTreeMap<String, Vec<SlotStatus>>);
 
 impl Cluster {
-    /// Has blank enclaves replace the present members of `slots`, and returns once the array has admitted them or is lost.
-    /// They number the arrays of the directory's volume from 0.
+    /// Has blank enclaves replace the present members of `slots`, and returns once the array has admitted them, or
+    /// has too many dead members to do so. They number the arrays of the directory's volume from 0.
     pub fn declare_dead_members(&self, slots: &[SlotId], timeout: Duration) -> Result<()> {
         let (start, status, layout) = (Instant::now(), self.get_status(), self.get_layout());
         status.check_releases()?;
@@ -35,12 +35,9 @@ impl Cluster {
         let slots = &slots.iter().map(resolve_slot).collect::<Result<Vec<_>>>()?;
         for &id in slots {
             let array = &status.arrays[id.array];
+            let join_segment = find_silent_occupancy(array, &answers, id)?;
             let host = self.deployment().get_host(&array.members[usize::from(id.slot)].host)?;
-            declarations.push((
-                id,
-                find_silent_occupancy(array, &answers, id)?,
-                self.hosts.create_client(host),
-            ));
+            declarations.push((id, join_segment, self.hosts.create_client(host)));
             ensure!(
                 array.state <= ArrayState::Degraded
                     || completes_loss(array, slots, layout.arrays[id.array].genesis.geometry),
@@ -59,8 +56,10 @@ impl Cluster {
             );
         }
         for (id, join_segment, _) in declarations {
+            // Beside a silent host, which may run members of a later record, the state never becomes `Lost`.
             let is_pending = |array: &ArrayStatus| {
-                array.state != ArrayState::Lost && array.find_join_segment(id.slot) <= Some(join_segment)
+                !completes_loss(array, &[], layout.arrays[id.array].genesis.geometry)
+                    && array.find_join_segment(id.slot) <= Some(join_segment)
             };
             while is_pending(&self.get_status().arrays[id.array]) {
                 ensure!(
@@ -103,7 +102,8 @@ fn find_silent_occupancy(array: &ArrayStatus, answers: &[SlotStatus], id: SlotId
     check_no_session(array, id)?;
     ensure!(
         member.has_answered(),
-        "{id} has no enclave that could replace its member; start host {}, or run `ramvault move --dead`",
+        "{id} has no enclave that could replace its member; omit it, start host {}, or run `ramvault move \
+         --dead`",
         member.host
     );
     array.find_join_segment(id.slot).with_context(|| format!("{id} is vacant"))

@@ -22,6 +22,8 @@ const PLAN_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct RecoveryPlan {
     /// The deployment's index of the volume's array 0. The other fields use the deployment's indexes.
     pub first_array: usize,
+    /// The number of the volume's arrays. `targets` also has the other volumes' slots in the same enclaves.
+    pub array_count: usize,
     pub arrays: BTreeMap<usize, ArrayRecovery>,
     /// The new host of each slot whose own host can start no enclave.
     pub targets: BTreeMap<SlotId, String>,
@@ -73,6 +75,7 @@ impl Cluster {
             self.check_standby_hosts(&layout, &status)?;
             let mut plan = RecoveryPlan {
                 first_array,
+                array_count,
                 arrays: BTreeMap::new(),
                 targets: BTreeMap::new(),
                 silent_voter_hosts: list_silent_voter_hosts(&layout, &status),
@@ -353,13 +356,16 @@ fn plan_array(
     status.check_majority_seal(index)?;
     let voters = answers.iter().filter(|answer| answer.is_voter());
     let voter_hosts = BTreeSet::from_iter(voters.map(|voter| &voter.host).chain(silent_voter_hosts));
+    // A host that answers has only a candidate on its standby, or `check_no_enclave` fails.
+    let slot_hosts = array.slot_hosts.clone().filter_entries(|_, host, presence| {
+        !(matches!(presence, Presence::Standby | Presence::LocalStandby) && is_reachable(status, host))
+    });
     let mut dead_members = Vec::new();
     for member in array.members.iter().filter(|member| !member.holds_slot()) {
         let Some(join_segment) = array.find_join_segment(member.slot) else { continue };
         check_no_enclave(member, answers).context("resume or reconnect each live member, or end it")?;
         let names = status.hosts.iter().map(|host| host.name.clone()).filter(|name| {
-            !array.is_member_dead(member)
-                && array.slot_hosts.list_slots(|host| host == name).contains(&member.slot)
+            !array.is_member_dead(member) && slot_hosts.list_slots(|host| host == name).contains(&member.slot)
         });
         dead_members.push(DeadMember {
             slot: member.slot,
@@ -418,6 +424,7 @@ mod tests {
         };
         let mut plan = RecoveryPlan {
             first_array: 0,
+            array_count: 3,
             arrays: status.arrays.iter().map(create_recovery).enumerate().collect(),
             targets: BTreeMap::new(),
             silent_voter_hosts: BTreeSet::new(),
@@ -432,6 +439,27 @@ mod tests {
                 .then(|| plan.targets.keys().filter(|id| id.array == index).count())
         };
         (0..3).map(count_targets).collect()
+    }
+
+    #[test]
+    fn the_plan_omits_an_answering_host_whose_standby_has_a_candidate() {
+        let (deployment, mut layout) = (create_deployment(14), create_layout());
+        let (host, address) = ("h13".to_owned(), ([127, 0, 1, 13], 7500).into());
+        layout.arrays[0].standbys = vec![crate::StandbyLayout { host, address, is_domain_local: false }];
+        let mut answers = create_voters(&layout);
+        answers.retain(|answer| answer.slot > 3 || (answer.array, answer.slot) == (0, 0));
+        let candidate = &mut answers[0];
+        (candidate.host, candidate.address) = ("h13".to_owned(), address);
+        candidate.report.state = crate::MemberState::Refilling;
+        (candidate.report.is_blank, candidate.report.may_have_incumbent) = (true, true);
+        let list_possible_hosts = |silent_hosts: &[&str], answers: &[SlotStatus]| {
+            let status = create_status(&layout, &deployment.hosts, silent_hosts, answers);
+            let recovery = plan_array(&layout, &status, answers, &BTreeSet::new(), 0).unwrap();
+            recovery.dead_members[0].possible_hosts.clone()
+        };
+        assert_eq!(list_possible_hosts(&["h0", "h1", "h2", "h3", "h13"], &answers[1..]), ["h0", "h13"]);
+        let hosts = list_possible_hosts(&["h0", "h1", "h2", "h3"], &answers);
+        assert!(hosts.contains(&"h0".to_owned()) && !hosts.contains(&"h13".to_owned()), "{hosts:?}");
     }
 
     #[test]
