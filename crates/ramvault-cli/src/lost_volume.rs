@@ -178,9 +178,14 @@ pub fn check_replaceable_volume(directory: &ClusterDirectory, key: ManifestVerif
     let members = &observation.get_cache(&volume).members;
     let unknown_count = members.iter().filter(|member| silent_hosts.contains(&member.host.as_str())).count();
     ensure!(
-        !observation.can_serve(&volume, unknown_count),
+        !observation.can_serve(&volume, 0),
         "volume {actual} may still have its cache array, and every write; see `ramvault status`, and resume or recover \
          its members"
+    );
+    ensure!(
+        !observation.can_serve(&volume, unknown_count),
+        "volume {actual} may still have its cache array, because {unknown_count} of its members are on hosts that \
+         hosts.toml omits. If those machines are off, salvage any intact home, and erase the volume with `down --force`"
     );
     let is_decodable = |&home: &usize| {
         observation.count_holders(home) >= observation.layout.arrays[home].genesis.geometry.data_count()

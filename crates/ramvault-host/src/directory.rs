@@ -102,6 +102,13 @@ impl ClusterDirectory {
         Some(Credential::load(self.get_credential_path()).ok()?.homes().first()?.compute_id())
     }
 
+    /// Saves what a restore and the next `create` need of `layout`, whose volume is erased.
+    pub(crate) fn save_erasure_records(&self, layout: &Layout) {
+        // A damaged layout or a full disk must not stop an erasure. A restore then asks for the release.
+        self.save_volume_summary(layout).ok();
+        self.save_retired_hosts(layout).ok();
+    }
+
     /// Removes the operator's files of a volume that no longer exists. Keys, logs and `volume.json` stay. Nothing can restore
     /// a credential, so any but that of `erased_id` is renamed to `credential.old.N`.
     ///
@@ -111,12 +118,8 @@ impl ClusterDirectory {
         erased_id: Option<ArrayId>,
         layout: Option<&Layout>,
     ) -> Result<()> {
-        // A damaged layout or a full disk must not stop an erasure. A restore then asks for the release.
         let saved_layout = self.find_saved_layout().ok().flatten();
-        if let Some(layout) = layout.or(saved_layout.as_ref()) {
-            self.save_volume_summary(layout).ok();
-            self.save_retired_hosts(layout).ok();
-        }
+        layout.or(saved_layout.as_ref()).inspect(|layout| self.save_erasure_records(layout));
         let credential_path = self.get_credential_path();
         if erased_id.is_some() && self.find_credential_id() == erased_id {
             // On a full disk the credential stays under another name, because the backups need one of them.

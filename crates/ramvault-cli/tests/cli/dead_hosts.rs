@@ -1,11 +1,13 @@
 //! Deployments in which the hosts with most votes on the layout are gone.
 
+use std::time::Instant;
+
 use ramvault::block_on;
 use ramvault_host::{ArrayState, Cluster, MemberLayout};
 
 use crate::concurrent_operators::copy_directory;
 use crate::support::deployment::{TestDeployment, TestHost, allocate_loopback_ip};
-use crate::support::{TestCluster, assert_refusal, assert_success, create_command, wait_until};
+use crate::support::{TIMEOUT, TestCluster, assert_refusal, assert_success, create_command, wait_until};
 
 /// Each host has its own domain and IP address, so that none takes a port that the layout lists for a dead one.
 fn start_hosts(count: usize) -> TestDeployment {
@@ -108,6 +110,26 @@ fn a_second_volume_recovers_and_moves_after_the_hosts_of_the_first_have_died() {
     assert_success(second.run(&["move", "--dead", "--from", &source]));
 }
 
+#[test]
+fn down_wipes_nothing_if_only_slots_on_dead_hosts_would_remain() {
+    let (first, mut hosts) = start_hosts(26).create_volume(&["--arrays=1", "--sectors=64", "--standbys=0"]);
+    let second = crate::volumes::add_volume(&first, &["--arrays=1", "--sectors=64"]);
+    let volume = first.attach();
+    volume.write(1, &[7; 4096]).wait().unwrap();
+    block_on(volume.close()).unwrap();
+    let layout = second.cluster().get_layout();
+    let dead_hosts = kill_hosts(&mut hosts, &layout.arrays[2].members, 13);
+    assert_success(first.run(&["declare-dead", "--yes", "--hosts", &join_names(&dead_hosts)]));
+    assert_refusal(first.run(&["down", "--force", "--yes"]), "nothing was erased");
+    assert_eq!(first.attach().read(1).wait().unwrap().data().unwrap()[..], [7; 4096]);
+
+    // The dead hosts cannot confirm an erasure.
+    for cluster in [&second, &first] {
+        let output = cluster.run(&["down", "--force", "--yes"]);
+        assert_refusal(output, "not every host was erased");
+    }
+}
+
 /// Open: no fix is possible (`journal/layout-takeover.md`).
 #[test]
 #[should_panic(expected = "the declared hosts have decided a layout")]
@@ -120,13 +142,11 @@ fn hosts_that_were_declared_dead_decide_no_layout_behind_a_partition() {
     survivors.iter_mut().for_each(TestHost::kill_daemon);
     dead_hosts.iter_mut().for_each(TestHost::start);
     // Hosts that have just started can be late.
-    let is_changed = (0..5).any(|_| {
-        create_command("assign-standbys", outdated.path())
-            .arg("--grace-seconds=88")
-            .output()
-            .unwrap()
-            .status
-            .success()
+    let (start, mut is_changed) = (Instant::now(), false);
+    wait_until("the layout has changed or the attempts have ended", || {
+        let output = create_command("assign-standbys", outdated.path()).arg("--grace-seconds=88").output();
+        is_changed = output.unwrap().status.success();
+        is_changed || start.elapsed() > TIMEOUT / 2
     });
     assert!(!is_changed, "the declared hosts have decided a layout");
 }

@@ -180,6 +180,8 @@ fn erase_on_hosts(
     let unlisted_hosts = check_unlisted_hosts(&cluster, is_forced)?;
     max_epoch.map_or(Ok(()), |epoch| cluster.wipe_unused_cache(&entry, epoch))?;
     cluster.hosts.erase_hosts(volume.list_array_ids(), max_epoch)?;
+    // The next error tells the operator to delete `layout.json`.
+    directory.save_erasure_records(&layout);
     ensure!(
         matches!(scope, EraseScope::LostVolume) || unlisted_hosts.is_empty(),
         "hosts {unlisted_hosts:?} were not erased, because they are not in hosts.toml; list them and run `down` \

@@ -220,3 +220,25 @@ fn a_volume_is_replaced_without_a_machine_that_does_not_boot() {
     assert_success(cluster.run(&["rebalance", "--margin=2"]));
     cluster.reopen().wait_for_status(|status| status.hosts.iter().all(|host| host.error.is_none()));
 }
+
+#[test]
+fn a_volume_is_replaced_although_most_of_its_machines_do_not_boot() {
+    let deployment = TestDeployment::start(&["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"], "");
+    let (cluster, mut hosts) = deployment.create_volume(&SHAPE);
+    let (store, key_path) = back_up_volume(&cluster);
+    hosts[5..].iter_mut().for_each(|host| host.kill());
+    reboot_hosts(&mut hosts[..5]);
+    let path = cluster.directory().join("hosts.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, Vec::from_iter(text.split("[[host]]").take(6)).join("[[host]]")).unwrap();
+    cluster.wait_for_status(|status| status.hosts.iter().filter(|host| host.error.is_none()).count() == 5);
+    assert_refusal(cluster.run(&["down", "--yes", "--lost", &key_path]), "with `down --force`");
+    let run_down = || cluster.run(&["down", "--yes", "--force"]);
+    assert_refusal(run_down(), "layout.json instead");
+    std::fs::remove_file(cluster.directory().join("layout.json")).unwrap();
+    assert_success(run_down());
+
+    assert_success(cluster.run(&["create", SHAPE[0], SHAPE[1], "--restore-from", &key_path]));
+    let arguments = ["--volume-key", &key_path, "--to", get_directory(&cluster), "--yes"];
+    assert_eq!(store.restore(&arguments)["unverified_count"], 100);
+}

@@ -109,6 +109,7 @@ impl Cluster {
             check_unlisted_hosts(self, is_forced)?;
             // No member is wiped unless the layout can change.
             let status = has_other_volume().then(|| self.settle_layout()).transpose()?;
+            self.check_remaining_acceptors(id)?;
             max_epoch.map_or(Ok(()), |epoch| self.wipe_unused_cache(&volume, epoch))?;
             if let Some(status) = status {
                 self.wipe_volume(id, max_epoch.take(), &status)?;
@@ -123,6 +124,18 @@ impl Cluster {
         } else {
             self.erase_deployment(is_dispensable, max_epoch)
         }
+    }
+
+    /// Fails if other volumes would remain after the erasure of `id`, but no host that could decide their layout.
+    fn check_remaining_acceptors(&self, id: ArrayId) -> Result<()> {
+        let mut layout = Layout::clone(&self.get_layout());
+        layout.erase_volume(id);
+        ensure!(
+            layout.list_live_volumes().is_empty() || layout.has_acceptors(),
+            "every slot of the other volumes is on a host that is declared dead; nothing was erased. First erase those \
+             volumes with --volume and --force, or pass --all --force"
+        );
+        Ok(())
     }
 
     /// Returns `None` if no `create` in the directory got as far as a credential.
