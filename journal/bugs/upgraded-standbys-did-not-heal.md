@@ -7,9 +7,9 @@
 **Cause.** A daemon of 0.3.0 sends no report. A controller that hears at most half of an array's slots assumes that it is cut off, and starts nothing. The test of the first fix missed that, because its old hosts sent reports.
 The list of backup controllers could also lack every upgraded host, because it has at most 30, all with slots.
 
-**Fix.** While the layout lacks a host's key, a controller that has any session asks the hosts without one for `GetHeartbeat` once a second, which 0.3.0 answers with a report. It gives them no order, because they heal by their own rule. Each host's list of controllers ends with itself.
+**Fix.** While the layout lacks a host's key, a controller that has any session asks the hosts without one for `GetHeartbeat` once a second, which 0.3.0 answers with a report. It gives them no order for a standby, because they heal by their own rule. Each host's list of controllers ends with itself.
 A slot now also returns from a new daemon's standby to an old daemon.
 
-**Cost.** One thread per daemon, and one connection per second from each active controller to each such host, until a layout lists every key. If no upgraded host has a voter of the array, none can probe the member, so a standby also fills beside a live member whose daemon is down. It takes the slot only if that member falls silent.
+**Cost.** One thread per daemon, and one connection per second from each active controller to each such host, until a layout lists every key. The first version [started standbys beside live members](standbys-started-beside-live-members.md).
 
 **Tests.** `an_upgraded_host_starts_a_standby_while_the_controllers_have_the_old_daemon`, whose old hosts now send nothing, and `check_healing_with_only_new_standby_hosts` with real daemons of 0.3.0.

@@ -172,6 +172,27 @@ check_healing_with_only_new_standby_hosts() {
   erase_volume "$new" --force
 }
 
+# Only old daemons can ask the live member of `silent_host`, which must not get the home's only standby.
+check_surveys_by_old_daemons() {
+  local HOST_COUNT=15 DOMAIN_COUNT=15 dead_host silent_host
+  start_hosts "$old"
+  wait_until "$old" create --arrays 1 --sectors 64 --standbys 1 --grace-seconds 2 --enclave initial-enclave
+  wait_until "$new" status --json
+  mapfile -t host_names < <(jq --raw-output '.arrays[0].standbys[].host' wait.log)
+  silent_host=$(jq --raw-output '[.arrays[0].members[].host] - [.arrays[].standbys[].host] | .[0]' wait.log)
+  dead_host=$(jq --raw-output '[.arrays[0].members[].host] - [.arrays[].standbys[].host] | .[-1]' wait.log)
+  upgrade_hosts "$new"
+  kill -KILL "${host_pids[$silent_host]}"
+  wait "${host_pids[$silent_host]}" || true
+  kill_host "$dead_host"
+  wait_until query_status "all(.arrays[0].members[]; .state == \"voter\" and .host != \"$dead_host\")"
+  start_host "$old" "$silent_host"
+  start_host "$old" "$dead_host"
+  wait_until query_status 'all(.arrays[].standbys[]; .is_free)'
+  wait_for_status "$new"
+  erase_volume "$new" --force
+}
+
 # The order of docs/upgrade.md.
 check_signer_first() {
   start_hosts "$old"

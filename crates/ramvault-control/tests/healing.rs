@@ -91,6 +91,8 @@ impl Deployment {
     fn run_seconds(&mut self, seconds: u64) {
         for _ in 0..seconds {
             self.now += Duration::from_secs(1);
+            let survey_member =
+                |id| SurveyAnswer { id, join_segment: self.live_slots.contains(&id).then_some(0) };
             for (&name, controller) in
                 self.controllers.iter_mut().filter(|(name, _)| self.reports.contains_key(name))
             {
@@ -104,7 +106,10 @@ impl Deployment {
                     .for_each(|(host, report)| controller.handle_report(self.now, &host.to_string(), report));
                 for (host, report) in &self.reports {
                     if self.old_hosts.contains(host) && !connected.is_empty() {
-                        controller.handle_polled_report(self.now, &host.to_string(), report);
+                        let slots = &controller.get_orders(&host.to_string()).survey_slots;
+                        let survey = slots.iter().copied().map(survey_member).collect();
+                        let report = Report { survey, ..report.clone() };
+                        controller.handle_polled_report(self.now, &host.to_string(), &report);
                     }
                 }
                 controller.run_round(self.now);
@@ -115,8 +120,6 @@ impl Deployment {
             }
             for (host, report) in &mut self.reports {
                 let agent = self.agents.get_mut(host).unwrap();
-                let survey_member =
-                    |id| SurveyAnswer { id, join_segment: self.live_slots.contains(&id).then_some(0) };
                 report.survey = agent.list_survey_slots(self.now).into_iter().map(survey_member).collect();
                 agent.run_round(self.now, &report.slots, &agent.list_return_addresses(self.now));
                 for (&id, activation) in agent.get_activations() {
@@ -571,6 +574,18 @@ fn an_upgraded_host_starts_a_standby_while_the_controllers_have_the_old_daemon()
             "none of {upgraded_hosts:?} has started a standby"
         );
     }
+}
+
+#[test]
+fn a_live_member_gets_no_standby_while_all_voters_have_the_old_daemon() {
+    let mut deployment = start_during_upgrade(&[13]);
+    deployment.live_slots.insert(get_id(8));
+    deployment.kill_host(8);
+    deployment.run_seconds(3 * GRACE_SECONDS);
+    assert_eq!(deployment.list_activations(), []);
+    deployment.kill_host(9);
+    deployment.run_seconds(GRACE_SECONDS + 3);
+    assert_eq!(deployment.list_activations(), [(13, 9, Active)]);
 }
 
 #[test]

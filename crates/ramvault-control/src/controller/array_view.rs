@@ -69,11 +69,7 @@ impl<'a> ArrayView<'a> {
 
     /// Returns the hosts whose voters can ask the member of `id`.
     pub fn list_survey_hosts(&self, id: SlotId) -> Vec<&'a str> {
-        let voters = self
-            .holders
-            .iter()
-            .flatten()
-            .filter(|holder| holder.stage == Stage::Voter && !holder.view.is_polled);
+        let voters = self.holders.iter().flatten().filter(|holder| holder.stage == Stage::Voter);
         voters.filter(|holder| holder.activity.id != id).map(|holder| holder.host).collect()
     }
 

@@ -17,7 +17,7 @@ use crate::{MESSAGE_LIFETIME, Orders, Plan, Report, SlotActivity, SlotId};
 /// A host's last report.
 struct HostView {
     report_time: Timestamp,
-    /// The host has no session with this controller, so it gets no order.
+    /// The host has no session with this controller, so it gets no order for a standby.
     is_polled: bool,
     is_drained: bool,
     slots: BTreeMap<SlotId, SlotActivity>,
@@ -62,6 +62,7 @@ impl Controller {
     }
 
     /// Takes the report of a host without a session, such as one of release 0.3.0, which only answers requests.
+    /// The caller has the host survey its [`Orders::survey_slots`], and adds the answers to `report`.
     pub fn handle_polled_report(&mut self, now: Timestamp, host: &str, report: &Report) {
         self.store_report(now, host, report, true);
     }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::Mutex;
 use ramvault_control::{ActivationState, Activations, HostAgent, Report, SurveyAnswer};
+use ramvault_enclave::control::PeerAnswer;
 use ramvault_protocol::PrefillKind;
 use serde::{Deserialize, Serialize};
 
@@ -160,13 +161,17 @@ impl Service {
     fn survey_slots(&self, layout: &Layout, mut slots: Vec<SlotId>) -> Vec<SurveyAnswer> {
         slots.retain(|&id| layout.has_slot(id));
         let answers = if slots.is_empty() { Vec::new() } else { self.survey_members(&slots) };
-        let find_answer = |id: SlotId| {
-            let answer =
-                answers.iter().find(|(array, answer)| (*array, answer.slot.0) == (id.array, id.slot));
-            SurveyAnswer { id, join_segment: answer.map(|(_, answer)| answer.join_segment) }
-        };
-        slots.into_iter().map(find_answer).collect()
+        create_survey(&slots, &answers)
     }
+}
+
+/// Returns one entry for each of `slots`. Each of `answers` has the index of its array.
+pub(super) fn create_survey(slots: &[SlotId], answers: &[(usize, PeerAnswer)]) -> Vec<SurveyAnswer> {
+    let find_answer = |&id: &SlotId| {
+        let answer = answers.iter().find(|(array, answer)| (*array, answer.slot.0) == (id.array, id.slot));
+        SurveyAnswer { id, join_segment: answer.map(|(_, answer)| answer.join_segment) }
+    };
+    slots.iter().map(find_answer).collect()
 }
 
 fn log_changes(layout: &Layout, previous: &Activations, activations: &Activations) {

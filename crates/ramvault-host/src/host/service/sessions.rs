@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use ramvault_control::{Controller, Group, MAX_CONTROLLER_COUNT, Orders, Plan, Report};
+use ramvault_control::{Controller, Group, MAX_CONTROLLER_COUNT, Orders, Plan, Report, SurveyAnswer};
+use ramvault_enclave::control::PeerAnswer;
 use ramvault_protocol::{ArrayId, Timestamp};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Notify, watch};
@@ -18,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::Service;
-use super::healing::IDLE_ROUND_INTERVAL;
+use super::healing::{IDLE_ROUND_INTERVAL, create_survey};
 use super::synchronization::PEER_TIMEOUT;
 use crate::SlotId;
 use crate::control::{
@@ -29,6 +30,8 @@ use crate::deployment::MAX_HOST_COUNT;
 /// Either side closes a session that is silent for this long.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
 const RECONNECT_DELAYS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
+/// A survey takes up to 600 ms. With the interval of the polls, this stays below the lifetime of a report.
+const POLLED_SURVEY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A host's new session may arrive before its last one has timed out.
 const MAX_SESSION_COUNT: usize = 2 * MAX_HOST_COUNT;
 /// Fits about 20,000 slots.
@@ -198,18 +201,43 @@ impl Service {
             return;
         }
         hosts.retain(|&host| !volume_state.session_ids.contains_key(host));
+        let get_survey_slots =
+            |&host: &&str| (host.to_owned(), volume_state.controller.get_orders(host).survey_slots.clone());
+        let survey_slots =
+            hosts.iter().map(get_survey_slots).filter(|(_, slots)| !slots.is_empty()).collect();
         drop(volume);
-        let results =
-            query_hosts(self.create_peer_clients(|host| hosts.contains(host)), PEER_TIMEOUT, |client| {
-                Ok((client.host.name.clone(), client.send_request::<Report>(Request::GetHeartbeat)?))
-            });
+        let (results, mut surveys) = thread::scope(|scope| {
+            let surveys = thread::Builder::new().spawn_scoped(scope, || self.poll_surveys(survey_slots));
+            let results =
+                query_hosts(self.create_peer_clients(|host| hosts.contains(host)), PEER_TIMEOUT, |client| {
+                    Ok((client.host.name.clone(), client.send_request::<Report>(Request::GetHeartbeat)?))
+                });
+            (results, surveys.map(|handle| handle.join().expect("no survey panics")).unwrap_or_default())
+        });
         let mut volume = self.sessions.volume.lock();
         let Some(volume) = volume.as_mut().filter(|volume| volume.volume_id == volume_id) else { return };
-        for (host, report) in results.into_iter().flatten() {
+        for (host, mut report) in results.into_iter().flatten() {
+            report.survey.extend(surveys.remove(&host).unwrap_or_default());
             if !volume.session_ids.contains_key(&host) {
                 volume.controller.handle_polled_report(self.sessions.get_time(), &host, &report);
             }
         }
+    }
+
+    /// Has each host of `survey_slots` survey its slots there. The result omits a host whose request fails, because
+    /// that tells nothing about the members.
+    fn poll_surveys(
+        &self,
+        survey_slots: BTreeMap<String, Vec<SlotId>>,
+    ) -> BTreeMap<String, Vec<SurveyAnswer>> {
+        let clients = self.create_peer_clients(|host| survey_slots.contains_key(host));
+        let results = query_hosts(clients, POLLED_SURVEY_TIMEOUT, move |client| {
+            let slots = &survey_slots[&client.host.name];
+            let answers: Vec<(usize, PeerAnswer)> =
+                client.send_request(Request::SurveyMembers { slots: slots.clone() })?;
+            Ok((client.host.name.clone(), create_survey(slots, &answers)))
+        });
+        results.into_iter().flatten().collect()
     }
 
     /// Has new orders end the calling thread's wait for its next round.
