@@ -45,7 +45,7 @@ fn a_successor_that_hangs_is_started_again() {
     let (cluster, hosts) = start_deployment(5, &SLOW_OPTIONS);
     let (incumbent_pid, hung_pid) = (cluster.get_pid(0, 0), interrupt_upgrade(&cluster, &hosts[0]));
     wait_for_voter(&cluster, 2, incumbent_pid);
-    assert!(!is_running(hung_pid));
+    wait_until("the enclave has exited", || !is_running(hung_pid));
     cluster.assert_marker();
 }
 

@@ -161,7 +161,7 @@ fn a_restarted_daemon_finishes_the_replacement() {
     fixture.get_host().kill_daemon();
     fixture.get_host().start();
     assert_eq!(fixture.wait_for_one_enclave(2), new_pid);
-    assert!(!is_running(old_pid));
+    wait_until("the enclave has exited", || !is_running(old_pid));
     fixture.verify_counters();
 }
 
@@ -194,7 +194,7 @@ fn a_successor_that_hangs_midway_loses_its_voters_to_the_old_enclave_and_starts_
     let (old_pid, new_pid) = fixture.upgrade_midway();
     send_signal(new_pid, Signal::STOP);
     assert!(![old_pid, new_pid].contains(&fixture.wait_for_one_enclave(2)));
-    assert!(!is_running(new_pid));
+    wait_until("the enclave has exited", || !is_running(new_pid));
     fixture.verify_counters();
 }
 
@@ -245,7 +245,7 @@ fn a_hung_enclave_is_killed_once_all_its_members_are_replaced() {
     let mut fixture = Fixture::start(5);
     let (hung_pid, new_pid) = pause_enclave(&fixture);
     assert_eq!(fixture.wait_for_one_enclave(1), new_pid);
-    assert!(!is_running(hung_pid));
+    wait_until("the enclave has exited", || !is_running(hung_pid));
     fixture.verify_counters();
 }
 
@@ -262,7 +262,7 @@ fn a_hung_enclave_with_one_replaced_member_survives_and_takes_it_back() {
     assert!(is_running(hung_pid), "the host has killed the voters of the homes");
     send_signal(hung_pid, Signal::CONT);
     assert_eq!(fixture.wait_for_one_enclave(1), hung_pid);
-    assert!(!is_running(new_pid));
+    wait_until("the enclave has exited", || !is_running(new_pid));
     fixture.verify_counters();
 }
 
