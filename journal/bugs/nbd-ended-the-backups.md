@@ -8,6 +8,6 @@
 
 **Fix.** It takes the options, the checks and the last backup of `serve`.
 
-**Cost.** On a volume with backups, a command line of 0.4.0 needs those options or `--no-backups`. Other volumes are unaffected.
+**Cost.** On a volume with periodic backups, or a restored one, a command line of 0.4.0 needs those options or `--no-backups`. Other volumes are unaffected.
 
 **Test.** `the_server_writes_backups_and_refuses_to_end_them`.

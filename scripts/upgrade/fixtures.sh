@@ -77,9 +77,9 @@ run_under_load() {
   wait "$load_pid" || fail_check "the load had an error or a wrong answer during \`${*:2}\`"
 }
 
-# Usage: run_with_nbd SIGNER COMMAND...
+# Usage: [NBD_OPTION=OPTION] run_with_nbd SIGNER COMMAND...
 run_with_nbd() {
-  "$1" nbd --force --socket nbd.socket 2>nbd.log &
+  "$1" nbd --force --socket nbd.socket ${NBD_OPTION:+"$NBD_OPTION"} 2>nbd.log &
   local server_pid=$!
   wait_until test -S nbd.socket
   "${@:2}"

@@ -39,7 +39,8 @@ restore_released_backups() {
   "$new" restore released-backups --identity identity --volume-key volume.pub --min-release 2 --to "$RAMVAULT_DIR" --yes
   "$new" list-unverified >unverified.txt
   "$new" accept --list unverified.txt
-  copy_volume "$new" restored.img
+  expect_refusal 'this signer would end them' timeout "$TIMEOUT_SECONDS" "$new" nbd --socket refused.socket
+  NBD_OPTION=--no-backups copy_volume "$new" restored.img
   cmp initial.img restored.img
   erase_volume "$new" --force
 }
