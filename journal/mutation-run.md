@@ -8,24 +8,55 @@
 | The same, fastest first, up to the first failure | 24 for the 596 tests under 0.5 s | Used once, to find a test for each mutation |
 | One named test | its own time, and 27 for the incremental build | Chosen, with `--jobs` |
 
-A mutation without a test now runs only the sweep. Five need that, at seeds 0, 9, 15, 289 and 15,381.
+A mutation without a test now runs only the sweep. Six need that.
 
 The search for tests also found mutations that nothing caught any longer, although each had been caught when it was written: `leave-on-the-probe`, `provisional-cell-has-its-tag` and `silent-member-counts-as-restarted`. Two more no longer compiled. Checking only that the patterns match, as `scripts/lint` does, sees neither.
 
 A fourth, `migration-ignores-accepted-batches`, changed a flag that nothing read. All four now have a test.
 
+## Build settings
+
+One mutation of the protocol crate, with an incremental build of the scripted tests, on a shared machine:
+
+| `opt-level` | CPU-seconds of the build | 4 short tests |
+|---|--:|--:|
+| 2, the profile's | 13 to 19 | 0.06 s |
+| 1 | 12 to 17 | 0.10 s |
+| 0 | 8 to 9 | 0.91 s |
+
+`mold` showed no gain. Level 0 cut the builds of the volume's tests from about 28 s to 9 s, but a test that crashes a migration at every message then takes over 10 minutes. So the runner keeps the profile.
+
+## What counts as a catch
+
+The runner prints the first panic. A timeout, a failed `unwrap`, a panic in the tests' support code or a failure without a panic is `INCONCLUSIVE`, because a slow machine or a broken setup causes those too. It counts only if the mutation's `expected` occurs in the message, which should name one wait or one error.
+
+An `expected` for every mutation would be stricter, but most messages have values that change with the code. The rule reads only text, so a failed setup with an ordinary assertion still counts.
+
 ## The whole run
 
-It ran in three parts, on `c032c636`, `bd3485b8` and `c4c0845e`, on a saturated machine. A process test that failed by a timeout would count as a catch, and the failures were not read one by one. Of the first 482 results, 470 were caught and 11 survived. One, `scrub-waits-for-commit`, named a test that had been replaced, and has not run since. The last 10, all of the transport, were still running when this was written.
+Of 679 mutations, 677 were caught in their last run: 625 by an assertion, 31 by a named wait's timeout, and 21 by another `expected` message. `polled-host-surveys-no-member` and `added-volume-gets-a-retired-build` came later, and have no result.
 
-`refused-standby-counts-as-working` survived its process test, and now names the hosts' sweep, which catches it. `gather-takes-retained-shards-before-a-majority`, `proposer-yields-to-itself` and `promised-candidate-delays-catch-up` were not examined. The other seven were read, and none of their tests is repaired yet:
+It is not one commit's result. The first pass ran on `298f2f51`, and 340 results are from there. A second pass, on `daadcaae` plus a few commits, was stopped after 313. The others are reruns after a repair. Most builds had `opt-level` 0, and only the changed tests also ran without their mutation. Where only `expected` was added, the verdict was computed from the saved panic.
 
-| Mutation | Why it survives, by reading | What a test needs |
+These survived, and are now caught:
+
+| Mutation | Why it survived | Repair |
 |---|---|---|
-| `backlog-outlives-its-segment` | Masked: the reply hold (`set_queued_version`) outlasts the segment, delays erasure, and wipes the queue after 3 s. | Dump memory after the seal, before any write or discard. No existing test does. |
-| `enclave-of-unknown-array-is-killed` | Not reached: an adopted shared enclave that published nothing has no member entry. Only dedicated enclaves have members of unknown array. | Repeat the test with `--members-per-enclave=1`. The shared case has its own mutation, `unpublished-members-are-ignored`, which is caught. |
-| `voter-of-another-volume-leaves` | Masked: no peer runs, so the layout stays unconfirmed, and `withhold_unconfirmed_leaves` sets an unattainable margin. | Disable that rule in the mutation too, and assert on voters instead of process ids. |
-| `unnamed-voter-leaves` | Masked by `withhold_unconfirmed_leaves` in the same way. | Name `a_host_that_keeps_an_unnamed_voter_asks_for_the_upgrade_again`, which waits for the refusal that the mutant removes. |
-| `saved-layout-ends-voters` | Not observed: the test checks process ids and moves one member. With shared enclaves as the default, the process outlives that member. | Assert that the member still votes, or use dedicated enclaves. No other test was found. |
-| `recover-gives-up-running-members` | Masked: the mutation disables `check_no_enclave` only in `plan_array`. `check_dead_members` repeats it for the same members, with the same error text. | Mutate `check_no_enclave` itself. The named test and both `a_confirmed_plan_*` tests that expect that text should then fail. |
-| `catch-up-drops-header` | Not reached: the pattern matches only the fallback for unverified answers. The test's answers are verified, so `choose_header(verified_answers)` supplies the header. | Mutate both calls. The fallback needs its own test, in which every source is damaged. |
+| `backlog-outlives-its-segment` | The reply hold wipes the queue 3 s after the next write | The test counts fragments after the seal, before any write |
+| `enclave-of-unknown-array-is-killed`, `saved-layout-ends-voters` | A shared enclave has no such entry, or outlives its member | Dedicated enclaves |
+| `voter-of-another-volume-leaves`, `unnamed-voter-leaves` | The same, and `withhold_unconfirmed_leaves` is a second guard | Dedicated enclaves, and both guards are mutated |
+| `recover-gives-up-running-members`, `catch-up-drops-header` | Only one of two calls was mutated | Both are, and the header's fallback has its own mutation |
+| `gather-takes-retained-shards-before-a-majority`, `decode-without-its-quorum` | A later fix added a second guard | Both guards are mutated, so no test shows the first alone |
+| `queued-erasure-outlasts-export` | The record of failed targets refuses the call too | The test names the error |
+| `proposer-yields-to-itself` | Another voter ended the segment in time | The others' probes are dropped |
+| `promised-candidate-delays-catch-up`, `candidate-precedes-the-cache-joiner` | The array healed later | Assertions on the step itself |
+| `duplicates-stored`, `committed-forced-write-hides-later-entries` | Their seeds no longer reach the rule | Scripted schedules |
+| `snapshot-has-an-uncommitted-value` | The test's second write was never sent | A confirmation after each write |
+| `wait-for-an-owner-refuses-calls` | The scripted signer's clock stood still | The test advances it |
+| `restored-votes-pass-as-current` | The stamp in memory is a second guard | A test without it, as after a reboot |
+| `close-drops-only-copy` | In 1 of 2 runs, the test saw the count just before the close ended | The close must still be open 2 s later |
+| `successor-misses-copy-target` | The answer to `Attach` has the record too | The test drops that answer |
+
+No survivor showed a bug in the product. `candidate-swaps-with-a-pending-sector` is deleted, because it produced the same source text as `candidate-ready-with-pending-repair`.
+
+Most safety rules that only a timeout had caught now have an assertion. Two remain: under `majority-seal-removes-answering-member` the seal stalls before any `Accept`, and under `enclave-gets-no-domain` the enclave does not vote either, and only the warning is missing.

@@ -10,6 +10,6 @@ Found by the simulator (seed 4102707472). With 10 voters alive, a home stayed se
 
 A member now counts every entry before its oldest uncommitted forced write. It has the shards of those entries, and its real position still limits the result.
 
-Seed 4106318303 showed the same stall on a 3+4 array after the forced writes had committed. No level replaces a committed write either, so the members reported version 4 although they held version 8. Without an uncommitted forced write, a member now reports its real position. Its test is `a_committed_forced_write_does_not_block_a_later_level`, which runs the seed.
+Seed 4106318303 showed the same stall on a 3+4 array after the forced writes had committed. No level replaces a committed write either, so the members reported version 4 although they held version 8. Without an uncommitted forced write, a member now reports its real position. Its schedule is `a_forced_write_that_has_committed_hides_no_later_entry`.
 
 Test: `a_forced_write_above_the_next_start_does_not_block_the_level`. Mutations: `forced-write-hides-earlier-entries` and `oldest-forced-write-counts`.

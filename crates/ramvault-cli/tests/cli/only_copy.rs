@@ -192,6 +192,9 @@ fn a_forced_close_counts_the_dropped_sectors() {
         assert_eq!(close.as_mut().now_or_never(), None, "the close has dropped the only copy");
         volume.get_metrics().only_copy_sector_count > 0
     });
+    // A close that does not wait publishes that count too, just before it ends.
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(close.as_mut().now_or_never(), None, "the close has dropped the only copy");
     assert_eq!(block_on(volume.force_close(Duration::ZERO)), Ok(SECTOR_COUNT));
     block_on(close).unwrap();
 }
