@@ -8,6 +8,6 @@
 
 **Fix.** The manifest marks a salvage, and only another salvage continues such a chain.
 
-**Cost.** One byte in backup format 2, and one full backup.
+**Cost.** One byte in a salvage's manifest, and one full backup. A field in every manifest came first, and CI refused it, because the fixture of format 2 no longer opened.
 
 **Tests.** `the_backup_after_a_salvage_starts_a_new_chain` and `an_export_has_the_lines_of_a_cache_array_that_returns_after_a_salvage`.

@@ -2,7 +2,7 @@
 //!
 //! The file is [`MAGIC`], the format and the length of the body (each a little-endian `u32`), the volume's id, the body,
 //! and the Ed25519 signature of all that. The body is the postcard encoding of [`Manifest`], followed since format 2 by
-//! that of its `coverage`, `replaced_recipients` and `is_salvage`. Only `decode_source` parses an unverified body.
+//! that of its `coverage` and `replaced_recipients`, and in a salvage by `true`. Only `decode_source` parses an unverified body.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -145,9 +145,10 @@ impl Manifest {
     /// Returns the signed file.
     pub fn encode(&self, key: &ManifestSigningKey) -> Vec<u8> {
         let (format, body) = match &self.coverage {
-            Some(coverage) => {
-                (FORMAT, postcard::to_vec(&(self, coverage, &self.replaced_recipients, self.is_salvage)))
+            Some(coverage) if self.is_salvage => {
+                (FORMAT, postcard::to_vec(&(self, coverage, &self.replaced_recipients, true)))
             }
+            Some(coverage) => (FORMAT, postcard::to_vec(&(self, coverage, &self.replaced_recipients))),
             None => (FIRST_FORMAT, postcard::to_vec(self)),
         };
         sign_body(format, &body.expect("a vector accepts any manifest"), key)
@@ -198,14 +199,17 @@ impl Manifest {
     fn parse_body(format: u32, body: &[u8]) -> Result<Self, Defect> {
         let result = match format {
             FIRST_FORMAT => postcard::from_bytes_exact(body),
-            _ => postcard::from_bytes_exact(body).map(
-                |(manifest, coverage, replaced_recipients, is_salvage)| Self {
+            _ => postcard::from_bytes_exact(body)
+                .map(|(manifest, coverage, replaced_recipients)| {
+                    (manifest, coverage, replaced_recipients, false)
+                })
+                .or_else(|_| postcard::from_bytes_exact(body))
+                .map(|(manifest, coverage, replaced_recipients, is_salvage)| Self {
                     coverage: Some(coverage),
                     replaced_recipients,
                     is_salvage,
                     ..manifest
-                },
-            ),
+                }),
         };
         result.map_err(|error| Defect::Malformed(error.to_string()))
     }

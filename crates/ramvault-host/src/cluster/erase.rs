@@ -180,18 +180,28 @@ fn erase_on_hosts(
     let unlisted_hosts = check_unlisted_hosts(&cluster, is_forced)?;
     max_epoch.map_or(Ok(()), |epoch| cluster.wipe_unused_cache(&entry, epoch))?;
     cluster.hosts.erase_hosts(volume.list_array_ids(), max_epoch)?;
-    // The next error tells the operator to delete `layout.json`.
-    directory.save_erasure_records(&layout);
-    ensure!(
-        matches!(scope, EraseScope::LostVolume) || unlisted_hosts.is_empty(),
-        "hosts {unlisted_hosts:?} were not erased, because they are not in hosts.toml; list them and run `down` \
-         again. If they are gone for good, delete {} instead",
-        directory.get_layout_path().display()
-    );
+    check_every_host_is_erased(&cluster, scope, &unlisted_hosts)?;
     if !cluster.deployment().local {
         confirm_erasure(&VolumeIdentity::from_layout(&layout), directory)?;
     }
     Ok(Some(layout))
+}
+
+/// Call it after the erasure of the listed hosts. The others may still serve the volume, unless that is lost.
+fn check_every_host_is_erased(
+    cluster: &Cluster,
+    scope: &EraseScope,
+    unlisted_hosts: &BTreeSet<String>,
+) -> Result<()> {
+    // The error tells the operator to delete `layout.json`.
+    cluster.directory().save_erasure_records(&cluster.get_layout());
+    ensure!(
+        matches!(scope, EraseScope::LostVolume) || unlisted_hosts.is_empty(),
+        "hosts {unlisted_hosts:?} were not erased, because they are not in hosts.toml; list them and run `down` \
+         again. If they are gone for good, delete {} instead",
+        cluster.directory().get_layout_path().display()
+    );
+    Ok(())
 }
 
 /// Returns the hosts of the layout that `hosts.toml` omits. Only `is_forced` permits any.

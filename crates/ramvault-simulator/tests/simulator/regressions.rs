@@ -713,3 +713,10 @@ fn the_swap_of_a_standby_that_lacks_its_own_record_takes_no_slot_down() {
         cluster.isolate(&[standby]);
     }
 }
+
+/// Open: `journal/bugs/read-refused-although-all-members-vote.md`.
+#[test]
+#[should_panic(expected = "progress: without faults, Read")]
+fn a_read_succeeds_after_the_faults_have_ended() {
+    ramvault_simulator::run_seed(27_060_431_787, Default::default());
+}

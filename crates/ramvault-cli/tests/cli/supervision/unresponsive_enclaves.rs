@@ -96,7 +96,7 @@ fn assert_move_of_a_hung_member(is_daemon_restarted: bool) {
     }
     cluster.wait_for_status(|status| status.hosts.iter().all(|host| host.error.is_none()));
     assert_success(cluster.run(&["move", "--from=h6", "--margin=1", "--timeout-seconds=100"]));
-    wait_until("the enclave has exited", || !is_running(pid));
+    assert!(!is_running(pid));
     cluster.assert_marker();
 }
 

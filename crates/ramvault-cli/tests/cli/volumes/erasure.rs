@@ -74,6 +74,47 @@ fn down_erases_one_volume_also_on_a_host_that_returns_with_its_old_layout() {
     load.verify_with(|| first.attach());
 }
 
+/// Kills the last host, which `down` cannot tell from a partition, and removes it from `hosts.toml`.
+fn remove_last_host(cluster: &TestCluster, hosts: &mut [TestHost]) {
+    hosts.last_mut().unwrap().kill();
+    let path = cluster.directory().join("hosts.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.rsplit_once("[[host]]").unwrap().0).unwrap();
+}
+
+#[test]
+fn down_of_the_last_volume_names_the_hosts_that_it_has_not_erased() {
+    let (first, mut hosts) = start_deployment(&[]);
+    assert_success(add_volume(&first, &SIZE).run(&["down", "--yes", "--force"]));
+    remove_last_host(&first, &mut hosts);
+    let run_down = || first.run(&["down", "--yes", "--force"]);
+    assert_refusal(run_down(), "were not erased");
+    assert_refusal(run_down(), "were not erased");
+    assert!(first.directory().join("credential").exists());
+    std::fs::remove_file(first.directory().join("layout.json")).unwrap();
+    assert_success(run_down());
+}
+
+/// Open: `journal/bugs/down-succeeded-without-omitted-hosts.md`.
+#[test]
+#[should_panic(expected = "`down` has reported an erasure that a host has not confirmed")]
+fn down_of_one_of_two_volumes_names_the_hosts_that_it_has_not_erased() {
+    let (first, mut hosts) = start_deployment(&[]);
+    let second = add_volume(&first, &SIZE);
+    assert!(count_members(hosts.last().unwrap(), &list_array_ids(&second)) > 0);
+    remove_last_host(&first, &mut hosts);
+    let mut message = String::new();
+    wait_until("`down` has ended for good", || {
+        let output = second.run(&["down", "--yes", "--force"]);
+        message = String::from_utf8_lossy(&output.stderr).into();
+        output.status.success() || message.contains("were not erased")
+    });
+    assert!(
+        message.contains("were not erased"),
+        "`down` has reported an erasure that a host has not confirmed"
+    );
+}
+
 #[test]
 fn a_host_without_a_layout_does_not_prove_that_silent_hosts_are_erased() {
     let (first, mut hosts) = start_deployment(&[]);

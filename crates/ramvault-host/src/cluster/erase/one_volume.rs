@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use ramvault_protocol::{ArrayId, Epoch};
 
 use super::{
-    EraseScope, Erasure, check_unlisted_hosts, check_volume_is_unused, confirm_erasure, record_erased_volume,
-    stop_local_host,
+    EraseScope, Erasure, check_every_host_is_erased, check_unlisted_hosts, check_volume_is_unused,
+    confirm_erasure, record_erased_volume, stop_local_host,
 };
 use crate::cluster::commit::{CONFLICT_MESSAGE, has_volume_on_hosts};
 use crate::cluster::{Cluster, HostSet, is_reachable, load_layout};
@@ -57,7 +57,7 @@ impl Cluster {
         let erased_id = match scope {
             EraseScope::AllVolumes => {
                 ensure!(is_forced, "--all checks no volume for a signer or a migration, so it needs --force");
-                return self.erase_deployment(|_| true, None);
+                return self.erase_deployment(scope, |_| true, None);
             }
             EraseScope::DirectoryVolume => self.find_own_volume()?,
             // The caller has compared it with the volume's key, so it needs no credential.
@@ -95,7 +95,7 @@ impl Cluster {
                 errors[0]
             );
             // The deployment was erased from another directory. A host that still has another volume refuses.
-            return self.erase_deployment(is_dispensable, None);
+            return self.erase_deployment(scope, is_dispensable, None);
         }
         let has_other_volume = || !self.get_layout().list_volumes().iter().all(is_dispensable);
         let has_volume = || self.get_layout().find_volume(id).is_some();
@@ -122,7 +122,7 @@ impl Cluster {
         if has_other_volume() {
             self.finish_erasure(id)
         } else {
-            self.erase_deployment(is_dispensable, max_epoch)
+            self.erase_deployment(scope, is_dispensable, max_epoch)
         }
     }
 
@@ -220,6 +220,7 @@ impl Cluster {
     /// A host refuses if it serves a volume that `is_erased` does not accept.
     fn erase_deployment(
         &self,
+        scope: &EraseScope,
         is_erased: impl Fn(&VolumeEntry) -> bool,
         max_epoch: Option<Epoch>,
     ) -> Result<Erasure> {
@@ -229,6 +230,10 @@ impl Cluster {
         }
         if self.deployment().local {
             stop_local_host(&directory.resolve_deployment_directory()?, &layout)?;
+        }
+        let unlisted_hosts = &check_unlisted_hosts(self, true)? - &layout.dead_hosts;
+        if !unlisted_hosts.is_empty() {
+            check_every_host_is_erased(self, scope, &unlisted_hosts)?;
         }
         confirm_erasure(&VolumeIdentity::from_layout(&layout), directory)?;
         let mut erased_ids = layout.list_volumes().into_iter().filter(is_erased).map(|volume| volume.id);
