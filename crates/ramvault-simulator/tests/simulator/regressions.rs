@@ -720,3 +720,10 @@ fn the_swap_of_a_standby_that_lacks_its_own_record_takes_no_slot_down() {
 fn a_read_succeeds_after_the_faults_have_ended() {
     ramvault_simulator::run_seed(27_060_431_787, Default::default());
 }
+
+/// Open: `journal/bugs/catch-up-counted-lagging-peers-as-asked.md`.
+#[test]
+#[should_panic(expected = "progress: without faults, sector 0 read as Err(Unavailable")]
+fn a_read_succeeds_although_a_catch_up_has_asked_lagging_peers() {
+    ramvault_simulator::run_seed(27_070_497_585, Default::default());
+}
